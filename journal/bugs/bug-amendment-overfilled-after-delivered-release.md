@@ -12,4 +12,7 @@ The same rule made two checks fail now and then. A second reader accepted the ro
 That reader also found the case of the deadline, and that a new test had overwritten the five of `FreedHeadroomTest`, which are restored.
 
 - `TermsCheck` now narrows a window to whole seconds, as the market does.
-- `OrderAudit` inferred a delivered release from the fall of the pending one, which a simultaneous amendment hides. It now also counts the scheduled energy before the window's start, up to the pending release.
+- `OrderAudit` inferred a delivered release from the fall of the pending one, which a simultaneous amendment hides.
+
+Both now use `ExcludedEnergy`, which follows the rule from the schedule alone: it exempts only what was undelivered at the amendment, and only until a window extends towards it.
+`OrderAuditTest.deliveredReleaseCountsOnceTheWindowReturnsToIt` fails with the former audit.

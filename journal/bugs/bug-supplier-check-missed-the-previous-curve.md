@@ -14,4 +14,14 @@ In each, a queued trade executed 250 ms after a publication, before the new curv
 
 **Test.** With this change alone, the three seeds pass on the commit of 0.3.0. Later rules have shifted them.
 
-**Open.** `RENT` in seed 2,405,170 is not repaired. The check stops excusing a lost purchase of relief at a recovery's confirmation, and that loss was posted 250 ms later.
+## The rent of seed 2,405,170
+
+This was the check's fault too. A feeder sold 792 Wh of relief, and the buyer's feeder was recovered 360 ms later, so it bought none. The check excused the premium, which was posted at the sale.
+The round reversed the energy 250 ms after the recovery's confirmation, at a loss of 3.3p, which the check no longer excused. The supplier lost nothing, and the manual gives both amounts to the operator.
+
+**Fix.** If a sale is open during a recovery, the rent may also fall by its energy times the slot's price range, until the network is next idle. On the commit of 0.3.0, the seed fails without that and passes with it.
+
+## A supplier who got 0.1p too much
+
+One tester saw this once, before 0.3.0, and kept no record or seed, so it cannot be traced. Each feeder then paid the supplier on its own slice, and that code is gone.
+Today the root sets the supplier's amount to the exact cost of each period. `SupplyCostPropertiesTest` asserts equality to the unit, under faults, moves and publications, and passed 300 seeds of both cases.

@@ -36,6 +36,16 @@ class FaultCheckCommandTest {
         assertThat(output.toString()).contains("FAIL  REPLAY");
     }
 
+    /** A slot lasts 5 s, so even a short run closes some. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void checksTheInvoicesOfTheClosedSlots() {
+        assertThat(runCheck("--nodes", "3", "--faults", "1", "--kinds", "power_loss", "--rate", "100", "--clock-speed", "360"))
+                .as(output::toString)
+                .isZero();
+        assertThat(output.toString()).contains("ok    INVOICE");
+    }
+
     @Test
     @EnabledOnOs(OS.LINUX)
     void passesAfterARecoveryThatLosesAnAddedFeeder() {

@@ -339,6 +339,31 @@ class InterruptedReliefTest {
         assertThat(chargedCount).as("timings with a charge").isPositive();
     }
 
+    /** The supply price falls to 0 around the cancel, so the reversal of the sold energy loses all of its price. */
+    @Test
+    void unfundedPremiumShowsWhatNewSupplyAddsAboveTheStatedMaximum() {
+        int cappedCount = 0;
+        for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
+            TestGrid grid = createCongestedTree();
+            offerRelief(grid, MarketShard.TICK_MILLIS);
+            grid.runTicks(tickCount);
+            grid.setPrice("gsp", 1, 0);
+            long maxCharge = grid.cancel("buyer").maxLaterCharge();
+            grid.runTicks(TICKS_PER_MINUTE);
+
+            if (maxCharge > 0 && grid.sumEnergyWh("c") < 0) {
+                Money money = sumSettlement(grid);
+                long unfundedAmount = money.unfundedPremium().longValueExact();
+                assertThat(sumPremiums(grid, "buyer")).isEqualTo(maxCharge);
+                assertThat(money.rent().longValueExact()).isEqualTo(-unfundedAmount);
+                assertThat(unfundedAmount).isIn(0L, 5000L * ENERGY_PRICE);
+                assertThat(money.paidToSupply().longValueExact()).isEqualTo(unfundedAmount);
+                cappedCount += Long.signum(unfundedAmount);
+            }
+        }
+        assertThat(cappedCount).as("timings with a capped charge").isPositive();
+    }
+
     @Test
     void rentAccountPaysIfADeratingPreventsThePurchase() {
         assertThat(countRentPayments(grid -> grid.setLimits("left", 10_000, 20_000)))

@@ -241,7 +241,7 @@ final class MoneyChecker {
         for (int slot = firstOpenSlot; slot < Slots.COUNT; slot++) {
             SlotAccounts accounts = ledger.slots.get(slot);
             long rent = accounts.computeNetworkRent();
-            long rentFloor = accounts.rentFloor;
+            long rentFloor = accounts.rentFloor - accounts.excusedSaleWh * accounts.computePriceRange();
             String slotName = "slot " + slot;
             if (!accounts.isNewlyDerated && accounts.changeCount > 0) {
                 // Each side of a relief trade rounds its own energy.
@@ -251,6 +251,7 @@ final class MoneyChecker {
                         () -> "the network rent of " + slotName + " has fallen from " + rentFloor + " to " + rent);
             }
             accounts.rentFloor = rent;
+            accounts.excusedSaleWh = 0;
             accounts.isNewlyDerated = false;
             accounts.hasNewPeriod = false;
         }

@@ -53,6 +53,9 @@ final class SlotAccounts {
     /** The energy that may have been sold as relief to another shard since the network was last idle. */
     long reliefSaleWh;
 
+    /** The part of that energy that may have been unbought during a recovery. */
+    long excusedSaleWh;
+
     /** The real time of the last publication. */
     long publicationMillis;
 
@@ -106,8 +109,11 @@ final class SlotAccounts {
         return settlement.computeNetworkRent().longValueExact();
     }
 
-    /** A recovered market fills nothing, so a sale of relief may lose its purchase. */
+    /** A recovered market fills nothing, so a sale of relief may lose its purchase. The energy is reversed only when the round ends. */
     void excuseOpenReliefSales() {
+        if (computeNetworkRent() < rentFloor) {
+            excusedSaleWh = reliefSaleWh;
+        }
         rentFloor = Math.min(rentFloor, computeNetworkRent());
     }
 

@@ -51,7 +51,7 @@ class SupplyCostPropertiesTest {
 
         for (int epoch = 0; epoch < 4; epoch++) {
             // What earlier trades overpaid must not fund a later gain.
-            long minSurplus = Math.max(0, computeSurplus() - 2 * FEEDER_COUNT * priceRange);
+            long minSurplus = computeSurplus();
             for (int step = 0; step < 40; step++) {
                 runStep();
                 assertThat(computeSurplus())

@@ -7,8 +7,6 @@ import com.google.common.collect.Table;
 import com.google.common.collect.TreeRangeMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
-import org.gridmarket.core.Units;
 import org.gridmarket.core.audit.EventAudit;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.EventType;
@@ -16,10 +14,13 @@ import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.protocol.DecodedEvent;
+import org.gridmarket.simulation.bench.ExcludedEnergy;
 
 /** Rebuilds each order's power from the delivered events, and compares every fill with the order's latest accepted terms. */
 final class TermsCheck implements Consumer<Observation> {
-    private record Order(OrderTerms terms, RangeMap<Long, Long> wattsByMillis) {
+    private static final long HOUR_MILLIS = 3_600_000;
+
+    private record Order(OrderTerms terms, RangeMap<Long, Long> wattsByMillis, ExcludedEnergy excludedEnergy) {
         void addPower(Range<Long> period, long watts) {
             Map<Range<Long>, Long> oldPowers =
                     Map.copyOf(wattsByMillis.subRangeMap(period).asMapOfRanges());
@@ -27,22 +28,6 @@ final class TermsCheck implements Consumer<Observation> {
             oldPowers.forEach((part, oldWatts) -> wattsByMillis.put(part, oldWatts + watts));
         }
 
-        /** Returns the energy outside the window, which a pending release can leave. Each fill is rounded up. */
-        long sumOutsideWh() {
-            // The market narrows a window to whole seconds.
-            long startMillis = (terms.earliestStartMillis() + 999) / 1000 * 1000;
-            long endMillis = terms.deadlineMillis() / 1000 * 1000;
-            return Stream.of(Range.lessThan(startMillis), Range.atLeast(endMillis))
-                    .flatMap(period -> wattsByMillis.subRangeMap(period).asMapOfRanges().entrySet().stream())
-                    .filter(step -> step.getValue() > 0)
-                    .mapToLong(step -> 1
-                            + Units.computeEnergyWh(
-                                    step.getValue(),
-                                    (step.getKey().upperEndpoint()
-                                                    - step.getKey().lowerEndpoint())
-                                            / 1000))
-                    .sum();
-        }
     }
 
     private final Findings findings;
@@ -82,11 +67,22 @@ final class TermsCheck implements Consumer<Observation> {
                     .row(event.getDeviceId())
                     .values()
                     .removeIf(order -> order.terms().deadlineMillis() + Slots.LENGTH_MILLIS < event.getTimeMillis());
-            ordersByDeviceAndId.put(
-                    event.getDeviceId(),
-                    event.getOrderId(),
-                    new Order(terms, previous == null ? TreeRangeMap.create() : previous.wattsByMillis()));
+            RangeMap<Long, Long> powers = previous == null ? TreeRangeMap.create() : previous.wattsByMillis();
+            ExcludedEnergy excludedEnergy = previous == null
+                    ? new ExcludedEnergy((fromMillis, toMillis) -> sumEnergyWh(powers, fromMillis, toMillis))
+                    : previous.excludedEnergy();
+            excludedEnergy.setTerms(terms, event.getTimeMillis());
+            ordersByDeviceAndId.put(event.getDeviceId(), event.getOrderId(), new Order(terms, powers, excludedEnergy));
         }
+    }
+
+    /** Each fill is rounded up. */
+    private static long sumEnergyWh(RangeMap<Long, Long> powers, long fromMillis, long toMillis) {
+        return powers.subRangeMap(Range.closedOpen(fromMillis, toMillis)).asMapOfRanges().entrySet().stream()
+                .filter(step -> step.getValue() > 0)
+                .mapToLong(step -> 1
+                        + step.getValue() * (step.getKey().upperEndpoint() - step.getKey().lowerEndpoint()) / HOUR_MILLIS)
+                .sum();
     }
 
     private void applyChange(Order order, DecodedEvent event, int index) {
@@ -105,7 +101,7 @@ final class TermsCheck implements Consumer<Observation> {
                                 .encloses(period)
                         && Range.closed(terms.minPowerWatts(), terms.maxPowerWatts())
                                 .containsAll(powers.asMapOfRanges().values())
-                        && event.getFilledWh() - order.sumOutsideWh() <= terms.energyWh()
+                        && event.getFilledWh() - order.excludedEnergy().computeEnergyWh() <= terms.energyWh()
                         && (!terms.hasLimitPrice() || amount <= energyWh * terms.limitPrice()),
                 () -> EventAudit.describeEvent(event) + " fills " + energyWh + " Wh for " + amount + ", and leaves "
                         + event.getFilledWh() + " Wh and the powers " + powers + ", outside " + terms);

@@ -21,7 +21,7 @@ final class OperatorScript {
     /** The price change raises every price from this time on, where most of the book is scheduled. */
     static final long PRICE_RISE_START_MILLIS = BenchScenario.toMarketMillis(2 + 24);
 
-    private static final int PRICE_RISE_PENCE_PER_MWH = 15_000;
+    static final int PRICE_RISE_PENCE_PER_MWH = 15_000;
     private static final int REMAINING_WIND_PERCENT = 20;
     private static final int DERATED_NODE_PERCENT = 10;
     private static final int DERATED_LIMIT_PERCENT = 60;

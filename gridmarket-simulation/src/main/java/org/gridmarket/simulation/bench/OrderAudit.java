@@ -23,6 +23,11 @@ final class OrderAudit {
     /** A change starts on the next whole second, so until then the previous terms apply. */
     static final long NOTICE_MILLIS = 1000;
 
+    /** Bounds of the benchmark's supply prices, including those of its price rise. */
+    static final int MIN_SUPPLY_PRICE = -5000;
+
+    static final int MAX_SUPPLY_PRICE = 65_000;
+
     private static final class DeviceOrders {
         final long maxImportWatts;
         final long maxExportWatts;
@@ -71,6 +76,7 @@ final class OrderAudit {
     private static final class Order {
         final String id;
         final PowerSteps schedule = new PowerSteps();
+        final ExcludedEnergy excludedEnergy = new ExcludedEnergy(schedule::sumEnergyWh);
 
         @Nullable
         Order next;
@@ -85,11 +91,11 @@ final class OrderAudit {
         long amount;
         boolean isQueued;
 
-        /** The pending release of the latest event, and what has been delivered of earlier ones. */
-        long pendingReleaseWh;
+        /** The lowest cost of one Wh that supply or a fill of the order has had. */
+        long lowestCost = Long.MAX_VALUE;
 
-        long deliveredReleaseWh;
-        long lastEventMillis;
+        /** What later charges have left of the latest decision's maximum. */
+        long maxLaterCharge;
 
         /** The hull of the windows with which the order was queued when a command changed it. The deadline is 0 if there is none. */
         long withdrawnStartMillis = Long.MAX_VALUE;
@@ -101,8 +107,15 @@ final class OrderAudit {
             this.next = next;
         }
 
-        void setTerms(OrderTerms terms) {
+        /** Returns what the order has paid above the lowest cost of its energy. */
+        long computeMaxRebate() {
+            return amount - filledWh * lowestCost;
+        }
+
+        void setTerms(OrderTerms terms, long nowMillis) {
+            excludedEnergy.setTerms(terms, nowMillis);
             sign = terms.side().getDirection().getSign();
+            lowestCost = Math.min(lowestCost, sign > 0 ? MIN_SUPPLY_PRICE : -MAX_SUPPLY_PRICE);
             energyWh = terms.energyWh();
             earliestStartMillis = terms.earliestStartMillis();
             deadlineMillis = terms.deadlineMillis();
@@ -146,28 +159,24 @@ final class OrderAudit {
             order.withdrawnDeadlineMillis = Math.max(order.withdrawnDeadlineMillis, order.deadlineMillis);
         }
         order.isQueued = event.getQueuedWh() > 0;
-        order.deliveredReleaseWh += computeDeliveredReleaseWh(event, order);
+        order.maxLaterCharge = command == null ? order.maxLaterCharge : event.getMaxLaterCharge();
         if (command != null && command.terms() != null) {
-            order.setTerms(command.terms());
+            order.setTerms(command.terms(), event.getTimeMillis());
         } else if (command != null) {
             order.energyWh = 0;
         }
-        order.lastEventMillis = event.getTimeMillis();
-        order.pendingReleaseWh = event.getPendingReleaseWh();
         checkEnergy(event, order, applyChanges(event, order));
         checkPower(event, order, device);
         if (order.energyWh == 0
                 && event.getPendingReleaseWh() == 0
                 && order.schedule.isWithin(0, 0, event.getTimeMillis() + NOTICE_MILLIS)) {
             device.remove(order);
-            // What was delivered may have had a price of either sign.
-            long maxRebate = order.amount + order.filledWh * WithdrawnOrders.MAX_CHARGE_PRICE;
-            if (maxRebate > 0) {
-                withdrawnOrders.allowRebates(event, maxRebate);
+            if (order.computeMaxRebate() > 0) {
+                withdrawnOrders.allowRebates(event, order.computeMaxRebate());
             }
-            if (order.withdrawnDeadlineMillis > 0) {
+            if (order.withdrawnDeadlineMillis > 0 && order.maxLaterCharge > 0) {
                 withdrawnOrders.addOrder(
-                        event, order.withdrawnStartMillis, order.withdrawnDeadlineMillis, order.maxPowerWatts);
+                        event, order.withdrawnStartMillis, order.withdrawnDeadlineMillis, order.maxPowerWatts, order.maxLaterCharge);
             }
         }
     }
@@ -181,20 +190,6 @@ final class OrderAudit {
                 Total.FIRM_WH.addTo(totals, Math.min(order.filledWh, order.energyWh));
             }
         }
-    }
-
-    /**
-     * Returns the fall of the pending release that the event's changes do not explain. An amendment or another release can hide that fall,
-     * so the result is at least what has flowed before the window's start since the previous event.
-     */
-    private static long computeDeliveredReleaseWh(DeviceEvent event, Order order) {
-        long energyWh = order.pendingReleaseWh - event.getPendingReleaseWh();
-        for (int index = 0; energyWh > 0 && index < event.getChangeCount(); index++) {
-            energyWh += Math.min(0, (long) order.sign * event.getChangeEnergyWh(index));
-        }
-        long toMillis = Math.min(event.getTimeMillis(), order.earliestStartMillis) + NOTICE_MILLIS;
-        long earlyWh = order.pendingReleaseWh == 0 ? 0 : order.schedule.sumEnergyWh(order.lastEventMillis, toMillis);
-        return Math.max(Math.min(order.pendingReleaseWh, earlyWh), energyWh);
     }
 
     /** Returns whether any change is a fill. */
@@ -214,12 +209,25 @@ final class OrderAudit {
             } else if (expectedKind == FillKind.FILL) {
                 hasFill = true;
                 checkFill(event, index, order);
+            } else if (watts == 0) {
+                checkLaterAmount(event, event.getChangeAmount(index), order);
             }
         }
         return hasFill;
     }
 
+    private void checkLaterAmount(DeviceEvent event, long amount, Order order) {
+        order.maxLaterCharge -= Math.max(0, amount);
+        if (amount > 0 && order.maxLaterCharge < 0) {
+            report(Check.MONEY, event, "charges more than the order's decision has stated");
+        } else if (amount < 0 && order.computeMaxRebate() < 0) {
+            report(Check.MONEY, event, "has a rebate that takes the order below the lowest price of supply");
+        }
+    }
+
     private void checkFill(DeviceEvent event, int index, Order order) {
+        long energyWh = Math.max(1, Math.abs(event.getChangeEnergyWh(index)));
+        order.lowestCost = Math.min(order.lowestCost, Math.floorDiv(event.getChangeAmount(index), energyWh));
         if (event.getChangeStartMillis(index) < order.earliestStartMillis
                 || event.getChangeEndMillis(index) > order.deadlineMillis) {
             report(Check.SCHEDULE, event, "fills outside the order's window");
@@ -243,14 +251,13 @@ final class OrderAudit {
             report(Check.SCHEDULE, event, "keeps cancelled power without reporting a pending release");
         }
         if (hasFill
-                && (order.energyWh == 0
-                        || order.filledWh > order.energyWh + order.pendingReleaseWh + order.deliveredReleaseWh)) {
+                && order.filledWh > order.energyWh
+                && (order.energyWh == 0 || order.filledWh > order.energyWh + order.excludedEnergy.computeEnergyWh())) {
             report(
                     Check.SCHEDULE,
                     event,
                     "overfills: " + order.filledWh + " Wh of " + order.energyWh + " Wh, beside "
-                            + order.pendingReleaseWh + " Wh of pending and " + order.deliveredReleaseWh
-                            + " Wh of delivered releases");
+                            + order.excludedEnergy.computeEnergyWh() + " Wh that amendments left outside the window");
         }
     }
 

@@ -35,17 +35,18 @@ final class PowerSteps {
         return true;
     }
 
-    /** Returns the magnitude of the energy in {@code [fromMillis, toMillis)}, rounded up. */
+    /** Returns the magnitude of the energy in {@code [fromMillis, toMillis)}. Each step is rounded up. */
     long sumEnergyWh(long fromMillis, long toMillis) {
         long watts = 0;
-        long wattMillis = 0;
+        long energyWh = 0;
         for (int index = 0; index + 2 < length; index += 2) {
             watts += steps[index + 1];
             long startMillis = Math.max(fromMillis, BenchScenario.START_MILLIS + steps[index]);
             long endMillis = Math.min(toMillis, BenchScenario.START_MILLIS + steps[index + 2]);
-            wattMillis += Math.abs(watts) * Math.max(0, endMillis - startMillis);
+            long wattMillis = Math.abs(watts) * Math.max(0, endMillis - startMillis);
+            energyWh += wattMillis == 0 ? 0 : 1 + wattMillis / HOUR_MILLIS;
         }
-        return (wattMillis + HOUR_MILLIS - 1) / HOUR_MILLIS;
+        return energyWh;
     }
 
     private void addStep(int offset, int watts) {

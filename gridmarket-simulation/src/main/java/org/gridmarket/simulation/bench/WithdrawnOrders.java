@@ -30,15 +30,16 @@ final class WithdrawnOrders {
 
     private static final long FIELD_MASK = (1L << FIELD_BITS) - 1;
 
-    /** From its high bits on, a value has the window's start and end, in seconds from the benchmark's start, and the maximum power. The complement of a key has the order's remaining rebate. */
+    /** From its high bits on, a value has the window's start and end, in seconds from the benchmark's start, and the maximum power. The complement of a key has the order's remaining rebate, and {@link #toChargeKey} its remaining charge. */
     private Long2LongMap termsByKey = new Long2LongOpenHashMap();
 
     private Long2LongMap olderTermsByKey = new Long2LongOpenHashMap();
     private final LongSet chargedSlotKeys = new LongOpenHashSet();
     private long rotationMillis;
 
-    /** Adds an order that was queued from {@code startMillis} to {@code deadlineMillis} when a command changed it. */
-    void addOrder(DeviceEvent lastEvent, long startMillis, long deadlineMillis, long maxPowerWatts) {
+    /** Adds an order that was queued from {@code startMillis} to {@code deadlineMillis} when a command changed it, and may be charged {@code maxCharge} in all. */
+    void addOrder(DeviceEvent lastEvent, long startMillis, long deadlineMillis, long maxPowerWatts, long maxCharge) {
+        putValue(lastEvent, toChargeKey(computeKey(lastEvent)), maxCharge);
         long window = toSeconds(startMillis) << FIELD_BITS | toSeconds(deadlineMillis);
         putValue(lastEvent, computeKey(lastEvent), window << FIELD_BITS | maxPowerWatts);
     }
@@ -75,12 +76,16 @@ final class WithdrawnOrders {
         return remainingAmount >= 0;
     }
 
+    private static long toChargeKey(long key) {
+        return Hashing.combine(key, 0);
+    }
+
     private static long toSeconds(long millis) {
         return Math.max(0, millis - BenchScenario.START_MILLIS) / 1000;
     }
 
     /**
-     * Returns whether {@code event} is an order's first premium for a slot, and at most what its power can owe. Relief covers the rest of
+     * Returns whether {@code event} is an order's first premium for a slot, and at most what its power can owe and its decision has stated. Relief covers the rest of
      * its slot, so both the change and the order's window must.
      */
     boolean acceptPremium(DeviceEvent event) {
@@ -96,7 +101,10 @@ final class WithdrawnOrders {
                 && startMillis < endMillis
                 && startMillis >= Math.max(slotStartMillis, event.getTimeMillis())
                 && startMillis <= Math.max(slotStartMillis, event.getTimeMillis() + OrderAudit.NOTICE_MILLIS);
+        long remainingCharge = getValue(toChargeKey(key)) - event.getChangeAmount(0);
+        termsByKey.put(toChargeKey(key), remainingCharge);
         return coversRestOfSlot
+                && remainingCharge >= 0
                 && toSeconds(startMillis) >= terms >> (2 * FIELD_BITS)
                 && toSeconds(endMillis) <= (terms >> FIELD_BITS & FIELD_MASK)
                 && event.getChangeAmount(0)
