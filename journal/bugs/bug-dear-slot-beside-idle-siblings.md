@@ -10,7 +10,10 @@ That sufficed for gold and silver, which claim their full power. A bronze order 
 to the lowest point of the curve, which moves idle allowance and cannot make an ancestor bind.
 
 The first fix also counted grants in the dearer slots that must cover the queue. An independent test found two regressions. With silent siblings, an order let its own allowance pass, and got 17.6 of 22 kWh.
-Bronze orders of a fixed power waited too long, and paid £26.40 instead of £15.40. An order now waits only for as much as its feeder's own allowance can still take, so on a very small allowance it may book a dear slot.
+Bronze orders of a fixed power waited too long, and paid £26.40 instead of £15.40. An order therefore waits only for as much as its feeder's own allowance can still take.
+
+With 40 or 100 feeders that allowance was too small, and the only order paid up to £1.87 instead of £0.44. For 4 s after its command, a feeder's only queued order now counts on grants in the dearer slots too.
+That is enough for the grants of an idle tree, and too short to let an allowance pass. `orderWithAVerySmallAllowanceGetsTheCheapSlots` failed in five of six cases without it.
 
 **Test.** `GrantWaitTest`. Its case with silent siblings at first passed without the second fix, because each call of `isolateMarket` replaced the last, so only one sibling was silent. With all 19, the order gets 10.2 of 22 kWh without it.
 

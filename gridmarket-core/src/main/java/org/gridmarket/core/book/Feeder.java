@@ -302,6 +302,7 @@ public final class Feeder implements Allocator {
         }
         book.urgentRows.clear();
         book.depthRequests.expireRequests();
+        matcher.getHoldbackWait().expireGrantWait();
         book.supply.report();
         book.allowanceState.getLink().setOutgoingHeader(Summary.Header.MAX_MINIMUM_WATTS, book.maxMinimumWatts);
         if (canBuildCurves()) {
@@ -399,6 +400,7 @@ public final class Feeder implements Allocator {
         boolean busy = hasUrgentWork()
                 || book.supply.isReportDue()
                 || !book.depthRequests.isEmpty()
+                || matcher.getHoldbackWait().isAwaitingGrant()
                 || releaser.isRetryDue()
                 || oppositeOrderMatcher.hasUnfinishedSweep()
                 || !book.urgentRows.isEmpty();
@@ -500,6 +502,7 @@ public final class Feeder implements Allocator {
         releaser.readOrWriteFields(codec);
         LegacySlices.skipDeferredRecalls(codec);
         closer.readOrWriteFields(codec);
+        matcher.getHoldbackWait().readOrWriteFields(codec);
         curtailer.readOrWriteFields(codec);
         oppositeOrderMatcher.readOrWriteFields(codec);
         enrolment.readOrWriteFields(codec);

@@ -1,7 +1,9 @@
 package org.gridmarket.core.book;
 
+import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.Units;
 import org.gridmarket.core.order.OrderTable;
+import org.gridmarket.core.state.Codec;
 import org.gridmarket.core.time.Horizon;
 
 /**
@@ -10,10 +12,18 @@ import org.gridmarket.core.time.Horizon;
  * may take the former. The scratch buffers must hold the order's schedule and home bookings.
  */
 final class HoldbackWait {
+    /** The real time after its command in which a feeder's only queued order counts on grants in the dearer slots too. */
+    private static final int GRANT_TIMEOUT_MILLIS = 4000;
+
     private final Book book;
     private final OrderTable orders;
     private final Horizon horizon;
     private final MinimumPowerRoom room;
+
+    private long grantDeadlineMillis;
+
+    /** Whether an order has waited only because of that time, and so must be served at its end. */
+    private boolean awaitsGrant;
 
     HoldbackWait(Book book, MinimumPowerRoom room) {
         this.book = book;
@@ -43,7 +53,46 @@ final class HoldbackWait {
         long queuedWh = book.queueChanges[orders.getDirection(order).getIndex()].getQueuedWh();
         long otherQueuedWh = Math.max(0, queuedWh - oldQueuedWh);
         long heldWh = computeHeldWh(order, cost, otherQueuedWh);
-        return heldWh <= 0 ? 0 : Math.max(0, Math.min(heldWh, computeFallbackWh(order, cost, otherQueuedWh)));
+        if (heldWh <= 0) {
+            return 0;
+        }
+        long waitingWh = IntegerMath.clamp(computeFallbackWh(order, cost, otherQueuedWh, false), 0, heldWh);
+        if (waitingWh == heldWh || !isOnlyQueuedOrder(order) || horizon.getClock().getRealMillis() >= grantDeadlineMillis) {
+            return waitingWh;
+        }
+        long grantedWh = IntegerMath.clamp(computeFallbackWh(order, cost, 0, true), waitingWh, heldWh);
+        awaitsGrant |= grantedWh > waitingWh;
+        return grantedWh;
+    }
+
+    private boolean isOnlyQueuedOrder(int order) {
+        return orders.getQueuedCount() == (orders.isQueued(order) ? 1 : 0);
+    }
+
+    /** Must precede the fills of a placement or an amendment. */
+    void beginCommand(int order) {
+        if (isOnlyQueuedOrder(order)) {
+            grantDeadlineMillis = horizon.getClock().getRealMillis() + GRANT_TIMEOUT_MILLIS;
+        }
+    }
+
+    boolean isAwaitingGrant() {
+        return awaitsGrant;
+    }
+
+    /** Lets an order whose grants have not come book its own allowance. */
+    void expireGrantWait() {
+        if (awaitsGrant && (orders.getQueuedCount() == 0 || horizon.getClock().getRealMillis() >= grantDeadlineMillis)) {
+            awaitsGrant = false;
+            book.availability.markImproved(0, horizon.getSlotCount(), ScanPriority.PROMPT);
+        }
+    }
+
+    void readOrWriteFields(Codec codec) {
+        if (codec.hasFieldsOf(5)) {
+            grantDeadlineMillis = codec.readOrWriteField(grantDeadlineMillis);
+            awaitsGrant = codec.readOrWriteField(awaitsGrant);
+        }
     }
 
     /** Returns the energy that the order can get below {@code cost} only after a grant, or when the holdback has ended. */
@@ -77,8 +126,8 @@ final class HoldbackWait {
         return Math.min(energyWh, totalWh - otherQueuedWh);
     }
 
-    /** Returns the energy that the order can still book after the next review, at {@code cost} or more. A grant may never come, so none counts. */
-    private long computeFallbackWh(int order, int cost, long otherQueuedWh) {
+    /** Returns the energy that the order can still book after the next review, at {@code cost} or more. */
+    private long computeFallbackWh(int order, int cost, long otherQueuedWh, boolean countsGrants) {
         long energyWh = 0;
         long totalWh = 0;
         for (int slot = book.getFirstSlot(order); slot < book.getEndSlot(order); slot++) {
@@ -88,9 +137,12 @@ final class HoldbackWait {
                     && rowCost >= cost
                     && rowCost <= orders.getMaxCost(order)
                     && book.allowanceState.isOpen(row)) {
-                long watts = computeBookableWatts(order, row);
+                long freeWatts = countsGrants ? getReachableWatts(row) : book.availability.getFreeWatts(row);
+                long watts = countsGrants
+                        ? IntegerMath.clamp(book.scratch.homeBookings.getMaxWatts(slot) - getBookedWatts(slot), 0, Math.max(0, freeWatts))
+                        : computeBookableWatts(order, row);
                 energyWh += computeEnergyWh(order, slot, watts);
-                totalWh += watts == 0 ? 0 : computeEnergyWh(order, slot, book.availability.getFreeWatts(row));
+                totalWh += watts == 0 ? 0 : computeEnergyWh(order, slot, freeWatts);
             }
         }
         return Math.min(energyWh, totalWh - otherQueuedWh);

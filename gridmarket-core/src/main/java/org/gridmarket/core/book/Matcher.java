@@ -67,6 +67,10 @@ final class Matcher {
         holdbackWait = new HoldbackWait(book, room);
     }
 
+    HoldbackWait getHoldbackWait() {
+        return holdbackWait;
+    }
+
     /** Fills what it can of the order in the open transaction. */
     void fill(int order) {
         if (orders.getUnfilledWh(order) > 0) {
@@ -76,6 +80,7 @@ final class Matcher {
 
     void fillAtCommand(int order) {
         isAtCommand = true;
+        holdbackWait.beginCommand(order);
         fill(order);
         isAtCommand = false;
         if (room.finishOrder()) {

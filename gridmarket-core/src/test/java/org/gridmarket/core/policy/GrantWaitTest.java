@@ -16,6 +16,7 @@ import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.NodeKind;
 import org.gridmarket.core.order.ServiceLevel;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -26,12 +27,16 @@ class GrantWaitTest {
     private static final TestOrder ORDER = buy(22_000).withPower(22_000).withSlots(0, 17);
 
     private static TestGrid createGrid(int shardCount, int firstCheapSlot) {
+        return createGrid(shardCount, firstCheapSlot, 20);
+    }
+
+    private static TestGrid createGrid(int shardCount, int firstCheapSlot, int feederCount) {
         GridBuilder builder = new GridBuilder()
                 .useDefaultPolicy()
                 .set(Parameter.HORIZON_HOURS, 10)
                 .addNode("gsp", null, 5_000_000)
                 .addNode("substation", "gsp", 100_000);
-        for (int index = 0; index < 20; index++) {
+        for (int index = 0; index < feederCount; index++) {
             builder.addNode("feeder-" + index, "substation", 100_000);
         }
         TestGrid grid = builder.assignShards(shardCount).build();
@@ -63,6 +68,18 @@ class GrantWaitTest {
         assertFilledAtLowPrice(grid, "ev");
     }
 
+    /** The feeder's own allowance, of 2.5 or 1 kW, is too little for the order in its whole window. */
+    @ParameterizedTest
+    @CsvSource({"GOLD, 1, 40", "SILVER, 1, 40", "BRONZE, 1, 40", "GOLD, 3, 100", "BRONZE, 3, 40", "BRONZE, 3, 100"})
+    void orderWithAVerySmallAllowanceGetsTheCheapSlots(ServiceLevel level, int shardCount, int feederCount) {
+        TestGrid grid = createGrid(shardCount, 10, feederCount);
+
+        grid.place("ev", ORDER.withLevel(level));
+        grid.runTicks(40);
+
+        assertFilledAtLowPrice(grid, "ev");
+    }
+
     /** The feeder's own 5 kW give 25 kWh in the window. */
     @ParameterizedTest
     @EnumSource(ServiceLevel.class)
@@ -79,6 +96,23 @@ class GrantWaitTest {
         grid.advanceThroughGates(11);
 
         assertThat(grid.sumEnergyWh("ev")).isEqualTo(22_000);
+    }
+
+    /** The siblings fall silent just after the command, so the grants on which the order counts never come. */
+    @Test
+    void orderBooksItsOwnAllowanceWhenTheWaitForGrantsTimesOut() {
+        TestGrid grid = createGrid(42, 10, 40);
+        grid.place("ev", ORDER.withLevel(ServiceLevel.GOLD));
+        long firstWh = grid.sumEnergyWh("ev");
+        Set<String> reachableIds = Set.of("gsp", "substation", "feeder-0");
+        grid.getNetwork()
+                .setPolicy(message -> reachableIds.containsAll(List.of(message.senderId(), message.recipientId()))
+                        ? List.of(0)
+                        : List.of());
+        grid.runTicks(20);
+
+        assertThat(firstWh).isLessThan(5000);
+        assertThat(grid.sumEnergyWh("ev")).isGreaterThan(15_000);
     }
 
     @ParameterizedTest
