@@ -6,4 +6,8 @@
 - **Fix.** A feeder answers the first round after new curves when the signal arrives.
 - **Second fault.** In seed 9,500,785 that answer fell into a new division of shares on one shard, and guarded a tree that was whole a moment later. It now needs an unchanged share.
 - **Test.** `TradeValueTest.commandThatFollowsARepublicationGetsNoTrancheThatTheLoadHasUsed`, and both seeds.
-- **What stays.** Trades that the root has not heard of, and a busy shard's tolerance, can still be sold again on a new curve. That is the limit in the manual.
+- **Third fault.** A busy shard kept its tolerance in that round too, so the other shards had the depth back when the round ended. The first round on new curves now has no tolerance.
+  `TradeValueTest.busyShardKeepsNoImbalanceOnARepublishedCurve` fails without that, at five of eight phases of the round.
+- **No fix exists** for a trade that the root has not heard of. Another shard has the same inputs whether or not it has happened, and may not wait. One price on the new curve is too high without that trade, and the other too low with it.
+  This is the limit on shards that trade at the same time, and homes' payment is promised only while supply and base load are unchanged.
+- **Window.** If a round is open at the publication, a busy shard's imbalance stays unguarded until the next, which opens as soon as that one ends.

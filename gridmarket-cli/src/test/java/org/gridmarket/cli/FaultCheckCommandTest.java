@@ -40,7 +40,17 @@ class FaultCheckCommandTest {
     @Test
     @EnabledOnOs(OS.LINUX)
     void checksTheInvoicesOfTheClosedSlots() {
-        assertThat(runCheck("--nodes", "3", "--faults", "1", "--kinds", "power_loss", "--rate", "100", "--clock-speed", "360"))
+        assertThat(runCheck(
+                        "--nodes",
+                        "3",
+                        "--faults",
+                        "1",
+                        "--kinds",
+                        "power_loss",
+                        "--rate",
+                        "100",
+                        "--clock-speed",
+                        "360"))
                 .as(output::toString)
                 .isZero();
         assertThat(output.toString()).contains("ok    INVOICE");

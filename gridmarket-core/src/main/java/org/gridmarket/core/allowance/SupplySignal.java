@@ -3,6 +3,7 @@ package org.gridmarket.core.allowance;
 import java.util.function.Supplier;
 import org.gridmarket.core.migration.LegacyEdgeShifts;
 import org.gridmarket.core.migration.LegacySlices;
+import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
 
 /**
@@ -26,14 +27,28 @@ public record SupplySignal(
      * A root's latest transfer of load between shards.
      *
      * @param open whether the feeders should make offers. Otherwise the round has been committed
-     * @param levelsWh the tree's reported net import when the round opened. A quiet round stops at the next tranche edge on the way there
+     * @param levelsWh the tree's reported net import when the round opened, and in a quiet round its requested depth
+     * @param spansWh how far the level has moved since the last round, if a rebate awaits that and it has crossed an edge. Load then moves
+     *     at the mean price of that span, and otherwise at the level's price
      * @param connected whether every feeder was reachable then
      * @param movesShares whether the feeders release their excess share, with its part of their shard's load, and make no offers
      * @param quiet whether the tree was connected, and only a few devices had traded
      */
     public record Round(
-            long id, boolean open, SlotValues levelsWh, boolean connected, boolean movesShares, boolean quiet) {
-        static final Round NONE = new Round(0, false, SlotValues.ZEROS, false, false, false);
+            long id,
+            boolean open,
+            SlotValues levelsWh,
+            SlotValues spansWh,
+            boolean connected,
+            boolean movesShares,
+            boolean quiet) {
+        static final Round NONE = new Round(0, false, SlotValues.ZEROS, SlotValues.ZEROS, false, false, false);
+
+        /** Returns the level from which the other shards can still take load that has moved in {@code direction}. */
+        public long getBaseLevelWh(long epochSlot, Direction direction) {
+            long spanWh = spansWh.get(epochSlot);
+            return levelsWh.get(epochSlot) - (open && direction.getSign() * spanWh > 0 ? spanWh : 0);
+        }
 
         public boolean isOpen(long roundId) {
             return open && id == roundId;
@@ -63,7 +78,7 @@ public record SupplySignal(
     }
 
     SupplySignal withRecoveryRound(long linkVersion) {
-        Round recoveryRound = new Round(-linkVersion, true, round.levelsWh, false, false, false);
+        Round recoveryRound = new Round(-linkVersion, true, round.levelsWh, SlotValues.ZEROS, false, false, false);
         return new SupplySignal(share, targetShare, recoveryRound, transferredWh, cutOff, linkVersion);
     }
 
@@ -74,7 +89,7 @@ public record SupplySignal(
             return new SupplySignal(
                     stored.share(),
                     stored.share(),
-                    new Round(0, false, stored.levelsWh(), false, false, false),
+                    new Round(0, false, stored.levelsWh(), SlotValues.ZEROS, false, false, false),
                     stored.transferredWh(),
                     stored.cutOff(),
                     0);
@@ -86,6 +101,7 @@ public record SupplySignal(
                         codec.readOrWriteField(round.id),
                         codec.readOrWriteField(round.open),
                         round.levelsWh.readOrWriteFields(codec),
+                        codec.hasFieldsOf(5) ? round.spansWh.readOrWriteFields(codec) : SlotValues.ZEROS,
                         codec.readOrWriteField(round.connected),
                         codec.readOrWriteField(round.movesShares),
                         codec.hasFieldsOf(5) && codec.readOrWriteField(round.quiet)),

@@ -57,7 +57,9 @@ final class HoldbackWait {
             return 0;
         }
         long waitingWh = IntegerMath.clamp(computeFallbackWh(order, cost, otherQueuedWh, false), 0, heldWh);
-        if (waitingWh == heldWh || !isOnlyQueuedOrder(order) || horizon.getClock().getRealMillis() >= grantDeadlineMillis) {
+        if (waitingWh == heldWh
+                || !isOnlyQueuedOrder(order)
+                || horizon.getClock().getRealMillis() >= grantDeadlineMillis) {
             return waitingWh;
         }
         long grantedWh = IntegerMath.clamp(computeFallbackWh(order, cost, 0, true), waitingWh, heldWh);
@@ -82,7 +84,8 @@ final class HoldbackWait {
 
     /** Lets an order whose grants have not come book its own allowance. */
     void expireGrantWait() {
-        if (awaitsGrant && (orders.getQueuedCount() == 0 || horizon.getClock().getRealMillis() >= grantDeadlineMillis)) {
+        if (awaitsGrant
+                && (orders.getQueuedCount() == 0 || horizon.getClock().getRealMillis() >= grantDeadlineMillis)) {
             awaitsGrant = false;
             book.availability.markImproved(0, horizon.getSlotCount(), ScanPriority.PROMPT);
         }
@@ -139,7 +142,10 @@ final class HoldbackWait {
                     && book.allowanceState.isOpen(row)) {
                 long freeWatts = countsGrants ? getReachableWatts(row) : book.availability.getFreeWatts(row);
                 long watts = countsGrants
-                        ? IntegerMath.clamp(book.scratch.homeBookings.getMaxWatts(slot) - getBookedWatts(slot), 0, Math.max(0, freeWatts))
+                        ? IntegerMath.clamp(
+                                book.scratch.homeBookings.getMaxWatts(slot) - getBookedWatts(slot),
+                                0,
+                                Math.max(0, freeWatts))
                         : computeBookableWatts(order, row);
                 energyWh += computeEnergyWh(order, slot, watts);
                 totalWh += watts == 0 ? 0 : computeEnergyWh(order, slot, freeWatts);

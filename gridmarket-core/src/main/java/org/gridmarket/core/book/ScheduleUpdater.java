@@ -395,10 +395,7 @@ final class ScheduleUpdater {
             value += book.maker.trade(slot, surplusImportWh, false);
         }
         long amount = IntegerMath.clamp(value, minAmount, maxAmount);
-        book.rebates.recordTrade(order, slot, importWh);
-        if (excess != null) {
-            book.rebates.addClaim(order, fill, energyWh < 0, excess, amount - minAmount);
-        }
+        book.rebates.recordTrade(order, fill, energyWh, excess, amount, minAmount);
         if (amount > value && book.unconfirmedSales.hasRemovedSeller()) {
             value += book.unconfirmedSales.repayPremium(order, slot, -energyWh, amount - value);
         }
@@ -425,7 +422,7 @@ final class ScheduleUpdater {
         book.ledger.postDevice(slot, orders.getDirection(order), amount);
         long energyAmount = book.energy.tradeRelief(slot, importWh, lot.energyPrice(), request.movesLoad());
         book.ledger.postPremium(slot, request.depth(), value - energyAmount);
-        book.rebates.recordTrade(order, slot, importWh);
+        book.rebates.recordTrade(order, fill, energyWh, null, amount, amount);
         if (orders.getDirection(order) != Horizon.toDirection(congestedRow)) {
             book.unconfirmedSales.addSale(order, congestedRow, energyWh, lot, request.depth());
         }

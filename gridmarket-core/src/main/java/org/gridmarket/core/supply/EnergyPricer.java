@@ -122,7 +122,7 @@ public final class EnergyPricer {
      *
      * @param amount what it costs above {@code levelCost} per Wh
      */
-    public record Excess(long energyWh, long amount, int levelCost) {}
+    public record Excess(long energyWh, long amount, int levelCost, Round round) {}
 
     /** Returns the excess of a trade of {@code importWh}, or null if it cannot get a rebate. */
     public @Nullable Excess findExcess(int slot, int importWh) {
@@ -133,13 +133,17 @@ public final class EnergyPricer {
             return null;
         }
         Direction direction = Horizon.toDirection(row);
-        long depthWh = Math.max(0, supply.getPosition().computeLevelDepthWh(toEpochSlot(row), direction, round));
+        SupplyPosition position = supply.getPosition();
+        long epochSlot = toEpochSlot(row);
+        long levelWh = round.getBaseLevelWh(epochSlot, direction);
+        long edgeWh = position.findLevelEdgeWh(epochSlot, direction, levelWh);
+        long depthWh = Math.max(0, direction.getSign() * (edgeWh - position.getPricedLoadWh(epochSlot, direction)));
         if (energyWh <= depthWh) {
             return null;
         }
-        int levelCost = direction.getSign() * supply.getPosition().findLevelPrice(toEpochSlot(row), round);
+        int levelCost = direction.getSign() * position.getCurves().findPrice(epochSlot, WHOLE_SHARE, levelWh);
         long amount = computeAmount(row, energyWh) - computeAmount(row, depthWh) - (energyWh - depthWh) * levelCost;
-        return new Excess(energyWh - depthWh, amount, levelCost);
+        return new Excess(energyWh - depthWh, amount, levelCost, round);
     }
 
     /** Returns the price of opposite trades that cross. */

@@ -193,6 +193,7 @@ public final class FeederSupply {
     public static void equalizeLoads(List<FeederSupply> feeders) {
         SupplyPosition position = feeders.get(0).position;
         Horizon horizon = feeders.get(0).horizon;
+        feeders.forEach(feeder -> feeder.claims.listClaims().forEach(RebateClaim::clearOfferLoad));
         for (int slot = 0; slot < horizon.getSlotCount(); slot++) {
             long epochSlot = horizon.toEpochSlot(slot);
             long loadWh = position.getLoadWh(epochSlot);
@@ -349,7 +350,7 @@ public final class FeederSupply {
                 if (hasSameShare && transferWh != 0) {
                     long acceptedWh =
                             IntegerMath.clamp(transferWh, Math.min(0, offeredWh[slot]), Math.max(0, offeredWh[slot]));
-                    claims.addTransfer(epochSlot, acceptedWh, position);
+                    claims.addTransfer(epochSlot, acceptedWh, position, position.getShare() == answeredShare);
                 }
                 offeredWh[slot] = 0;
             }
@@ -441,6 +442,8 @@ public final class FeederSupply {
         boolean complete =
                 (withheldRoundCount == 0 || releaseWithheldDepth(round)) && (round.quiet() || position.isWhole());
         quiet = round.quiet();
+        // Nobody has paid for the depth that an imbalance leaves to other shards on new curves.
+        boolean mayKeepImbalance = !quiet && link.getPeriods().lastId() == answeredPeriodId;
         answeredPeriodId = link.getPeriods().lastId();
         answeredShare = position.getShare();
         traderCount /= 2;
@@ -450,11 +453,11 @@ public final class FeederSupply {
             long targetWh = quiet
                     ? position.computeQuietTargetWh(epochSlot, round)
                     : round.computeTargetWh(epochSlot, position.getShare());
-            long toleranceWh = quiet ? 0 : position.computeToleranceWh(epochSlot, targetWh);
+            long toleranceWh = mayKeepImbalance ? position.computeToleranceWh(epochSlot, targetWh) : 0;
             long toleratedLoadWh =
                     IntegerMath.clamp(position.getLoadWh(epochSlot), targetWh - toleranceWh, targetWh + toleranceWh);
-            complete &= toleratedLoadWh == targetWh;
-            offeredWh[slot] = computeOfferWh(slot, toleratedLoadWh);
+            complete &= toleratedLoadWh == targetWh && round.spansWh().get(epochSlot) == 0;
+            offeredWh[slot] = computeOfferWh(slot, toleratedLoadWh, round);
             position.addOffer(epochSlot, offeredWh[slot], 1);
             for (Direction direction : Direction.BOTH) {
                 long turnoverWh = turnoversWh[Horizon.toRow(slot, direction)];
@@ -468,8 +471,12 @@ public final class FeederSupply {
     }
 
     /** In a quiet round the feeders that have traded make the shard's offer, so that the saving arises where the claims are. */
-    private long computeOfferWh(int slot, long targetWh) {
+    private long computeOfferWh(int slot, long targetWh, SupplySignal.Round round) {
         long epochSlot = horizon.toEpochSlot(slot);
+        long spanWh = round.spansWh().get(epochSlot);
+        if (Long.signum(spanWh) * (targetWh - position.getLoadWh(epochSlot)) > 0) {
+            return position.hasSupply(epochSlot) ? position.computeSpanOfferWh(epochSlot, targetWh, round) : 0;
+        }
         Direction direction = position.getLoadWh(epochSlot) > targetWh ? Direction.IMPORT : Direction.EXPORT;
         long totalTurnoverWh = quiet ? position.getTurnoverWh(epochSlot, direction) : 0;
         return totalTurnoverWh > 0

@@ -1,5 +1,12 @@
 package org.gridmarket.core.supply;
 
+import static org.gridmarket.core.allowance.SupplyCurves.WHOLE_SHARE;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.gridmarket.core.IntegerMath;
+import org.gridmarket.core.allowance.SupplyCurves;
+import org.gridmarket.core.allowance.SupplySignal.Round;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
 
@@ -38,6 +45,12 @@ public final class RebateClaim {
         }
     }
 
+    /** An unpaid part of the rebate, and the cost to which it lowers the energy that has been moved. */
+    public record Due(long amount, int cost) {}
+
+    private static final long NO_LOAD = Long.MIN_VALUE;
+    private static final long NOT_REDUCED = -1;
+
     static final RebateClaim BLANK = new RebateClaim(new Trade(0, "", 0, Direction.IMPORT, 0, 0, 0, 0), 0, 0, 0);
 
     private final Trade trade;
@@ -48,20 +61,24 @@ public final class RebateClaim {
 
     private long maxAmount;
 
-    /** The cost of one Wh at the level of the feeder's latest round. The shards that take load in that round pay no more. */
-    private int roundCost;
+    /** The level and the span of the feeder's latest round. The shards that take load in that round pay no more than they give. */
+    private long levelWh;
 
-    /** The unpaid rebate, and the cost to which it lowers the energy that has been moved. */
-    private long dueAmount;
+    private long spanWh;
 
-    private int dueCost;
+    /** The shard's priced load before the feeder's offer to that round. Opposite trades since then were priced as if the offer had been accepted. */
+    private long offerLoadWh = NO_LOAD;
+
+    /** What releases have refunded below what was paid, less the rebates that have made up for it. */
+    private long lostAmount = NOT_REDUCED;
+
+    private List<Due> dues = List.of();
 
     RebateClaim(Trade trade, long energyWh, long maxAmount, long expiryMillis) {
         this.trade = trade;
         this.energyWh = energyWh;
         this.maxAmount = maxAmount;
         this.expiryMillis = expiryMillis;
-        roundCost = trade.levelCost;
     }
 
     public Trade getTrade() {
@@ -80,42 +97,101 @@ public final class RebateClaim {
         expiryMillis = millis;
     }
 
-    void setRoundCost(int cost) {
-        roundCost = cost;
+    void setRound(Round round) {
+        levelWh = round.levelsWh().get(trade.epochSlot);
+        spanWh = round.spansWh().get(trade.epochSlot);
     }
 
-    /** Records that a round has taken {@code movedWh} off the shard, whose curve values them at {@code value}. */
-    void addMovedEnergy(long movedWh, long value) {
-        long amount = Math.min(maxAmount, value - movedWh * roundCost);
-        energyWh -= movedWh;
-        if (amount > 0) {
-            maxAmount -= amount;
-            dueCost = Math.max(roundCost, trade.levelCost);
-            dueAmount += amount;
+    /** Ends the claim if its shard no longer lies beyond the tranche from which the others take load. */
+    void beginRound(Round round, SupplyPosition position) {
+        long epochSlot = trade.epochSlot;
+        Direction direction = trade.direction;
+        setRound(round);
+        offerLoadWh = position.getPricedLoadWh(epochSlot, direction.getOpposite());
+        if (!position.hasSupply(epochSlot)
+                || direction.getSign() * position.getLoadWh(epochSlot)
+                        <= direction.getSign()
+                                * position.findLevelEdgeWh(
+                                        epochSlot, direction, round.getBaseLevelWh(epochSlot, direction))) {
+            finish();
         }
     }
 
-    public int getDueCost() {
-        return dueCost;
+    void clearOfferLoad() {
+        offerLoadWh = NO_LOAD;
     }
 
-    public long getDueAmount() {
-        return dueAmount;
+    /**
+     * Values the part from {@code startWh} on of a transfer of {@code totalWh}, and returns where the claim's part ends. The transfer passes
+     * the tranches of the span in proportion, so the whole has the span's mean price.
+     */
+    long addTransfer(long startWh, long totalWh, SupplyPosition position) {
+        long epochSlot = trade.epochSlot;
+        Direction direction = trade.direction;
+        int sign = direction.getSign();
+        if (sign * spanWh < 0) {
+            // The cheap part of such an offer pays for its dear part.
+            finish();
+        }
+        SupplyCurves curves = position.getCurves();
+        long loadWh = position.getPricedLoadWh(epochSlot, direction.getOpposite());
+        loadWh = offerLoadWh != NO_LOAD && sign * offerLoadWh > sign * loadWh ? offerLoadWh : loadWh;
+        long endWh = Math.min(totalWh, startWh + energyWh);
+        List<Due> newDues = new ArrayList<>(dues);
+        for (long fromWh = startWh, treeWh = levelWh - spanWh; fromWh < endWh; ) {
+            int tranche = curves.findTranche(epochSlot, WHOLE_SHARE, treeWh - (spanWh < 0 ? 1 : 0));
+            treeWh = curves.getEndWh(epochSlot, WHOLE_SHARE, tranche, direction);
+            long passedWh = sign * (treeWh - levelWh + spanWh);
+            long toWh = passedWh >= sign * spanWh
+                    ? endWh
+                    : IntegerMath.clamp(IntegerMath.scale(totalWh, passedWh, sign * spanWh), fromWh, endWh);
+            long value =
+                    curves.computeCost(epochSlot, position.getShare(), loadWh - sign * toWh, loadWh - sign * fromWh);
+            int cost = sign * curves.getPrice(tranche);
+            long amount = Math.min(maxAmount, value - (toWh - fromWh) * cost);
+            if (amount > 0) {
+                maxAmount -= amount;
+                newDues.add(new Due(amount, Math.max(cost, trade.levelCost)));
+            }
+            fromWh = toWh;
+        }
+        dues = newDues;
+        energyWh -= endWh - startWh;
+        return endWh;
     }
 
-    public void clearDueAmount() {
-        dueAmount = 0;
+    public boolean hasDues() {
+        return !dues.isEmpty();
+    }
+
+    public List<Due> removeDues() {
+        List<Due> oldDues = dues;
+        dues = List.of();
+        return oldDues;
+    }
+
+    /** Records a release whose refund was {@code amount} below what was paid. */
+    public void addLostAmount(long amount) {
+        lostAmount = Math.max(0, lostAmount) + amount;
+    }
+
+    public boolean isReduced() {
+        return lostAmount != NOT_REDUCED;
+    }
+
+    public long getLostAmount() {
+        return lostAmount;
     }
 
     /** Ends the claim once its due amount is paid. */
-    void finish() {
+    private void finish() {
         energyWh = 0;
     }
 
     /** Ends the claim without a payment. */
-    void cancel() {
+    public void cancel() {
         finish();
-        clearDueAmount();
+        dues = List.of();
     }
 
     boolean hasEnded(long nowMillis) {
@@ -128,9 +204,14 @@ public final class RebateClaim {
                 codec.readOrWriteField(energyWh),
                 codec.readOrWriteField(maxAmount),
                 codec.readOrWriteField(expiryMillis));
-        claim.roundCost = codec.readOrWriteField(roundCost);
-        claim.dueCost = codec.readOrWriteField(dueCost);
-        claim.dueAmount = codec.readOrWriteField(dueAmount);
+        claim.levelWh = codec.readOrWriteField(levelWh);
+        claim.spanWh = codec.readOrWriteField(spanWh);
+        claim.offerLoadWh = codec.readOrWriteField(offerLoadWh);
+        claim.lostAmount = codec.readOrWriteField(lostAmount);
+        claim.dues = codec.readOrWriteList(
+                dues,
+                new Due(0, 0),
+                due -> new Due(codec.readOrWriteField(due.amount), codec.readOrWriteField(due.cost)));
         return codec.isReading() ? claim : this;
     }
 }

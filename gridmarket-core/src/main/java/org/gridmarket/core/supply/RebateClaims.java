@@ -28,10 +28,14 @@ public final class RebateClaims {
         return claims;
     }
 
-    public void addClaim(RebateClaim.Trade trade, long energyWh, long maxAmount) {
+    public RebateClaim addClaim(RebateClaim.Trade trade, EnergyPricer.Excess excess, long maxAmount) {
+        RebateClaim claim =
+                new RebateClaim(trade, excess.energyWh(), maxAmount, clock.getRealMillis() + TIMEOUT_MILLIS);
+        claim.setRound(excess.round());
         List<RebateClaim> newClaims = new ArrayList<>(claims);
-        newClaims.add(0, new RebateClaim(trade, energyWh, maxAmount, clock.getRealMillis() + TIMEOUT_MILLIS));
+        newClaims.add(0, claim);
         claims = newClaims;
+        return claim;
     }
 
     /** Ends the claims whose trade passes {@code filter}, without a payment. */
@@ -55,40 +59,28 @@ public final class RebateClaims {
         return energyWh;
     }
 
-    /** Must precede the feeder's offers to {@code round}. It ends the claims whose shard no longer lies beyond the tranche of the level. */
+    /** Must precede the feeder's offers to {@code round}. */
     void beginRound(Round round, SupplyPosition position) {
-        for (RebateClaim claim : claims) {
-            long epochSlot = claim.getTrade().epochSlot();
-            Direction direction = claim.getTrade().direction();
-            if (position.hasSupply(epochSlot)
-                    && direction.getSign() * position.getLoadWh(epochSlot)
-                            > direction.getSign() * position.findLevelEdgeWh(epochSlot, direction, round)) {
-                claim.setRoundCost(direction.getSign() * position.findLevelPrice(epochSlot, round));
-            } else {
-                claim.finish();
-            }
-        }
+        claims.forEach(claim -> claim.beginRound(round, position));
     }
 
     /**
      * Divides a committed transfer of {@code givenWh}, or of load taken if negative, between the claims. It is valued like a trade, so the
      * position must still have the load, and no longer the offer.
+     *
+     * @param hasOfferShare whether the position has the share that it had at the offer
      */
-    void addTransfer(long epochSlot, long givenWh, SupplyPosition position) {
+    void addTransfer(long epochSlot, long givenWh, SupplyPosition position, boolean hasOfferShare) {
         Direction direction = givenWh > 0 ? Direction.IMPORT : Direction.EXPORT;
         long startWh = 0;
         for (RebateClaim claim : claims) {
-            if (givenWh != 0 && claim.isIn(epochSlot, direction)) {
+            if (givenWh != 0 && claim.isIn(epochSlot, direction) && position.hasSupply(epochSlot)) {
                 // An older claim gets no energy until the newer ones have ended.
                 claim.setExpiryMillis(clock.getRealMillis() + TIMEOUT_MILLIS);
-            }
-            long endWh = Math.min(Math.abs(givenWh), startWh + claim.getEnergyWh());
-            if (claim.isIn(epochSlot, direction) && endWh > startWh && position.hasSupply(epochSlot)) {
-                claim.addMovedEnergy(
-                        endWh - startWh,
-                        position.computeAmount(epochSlot, direction.getOpposite(), startWh)
-                                - position.computeAmount(epochSlot, direction.getOpposite(), endWh));
-                startWh = endWh;
+                if (!hasOfferShare) {
+                    claim.clearOfferLoad();
+                }
+                startWh = claim.addTransfer(startWh, Math.abs(givenWh), position);
             }
         }
     }

@@ -396,19 +396,23 @@ public final class SupplyBalancer {
         boolean connected = report.cutOffShare() == 0;
         boolean quiet = connected && report.traderCount() <= MAX_QUIET_TRADER_COUNT;
         boolean staysQuiet = quiet && round.quiet() && !report.hasExcessShare();
-        // A rebate or a limit order may wait for the round, or the last one may have stopped at an edge.
+        // A rebate or a limit order may wait for the round, or the last one may have kept its tranche.
         boolean mayBeAwaited = false;
         long[] levelsWh = new long[horizon.getSlotCount()];
+        long[] spansWh = new long[horizon.getSlotCount()];
         roundDue |= report.requestsRound() || report.hasExcessShare();
         for (int slot = 0; slot < levelsWh.length; slot++) {
             long epochSlot = horizon.toEpochSlot(slot);
             long oldLevelWh = round.levelsWh().get(epochSlot);
             long importWh = IntegerMath.saturate(report.importsWh().get(epochSlot));
             boolean mayStep = staysQuiet && link.getCurves().countTranches(epochSlot) > 1;
-            levelsWh[slot] =
-                    mayStep && (report.hasClaims() || report.requestedWh().get(epochSlot) != 0)
-                            ? computeQuietLevelWh(epochSlot, oldLevelWh, importWh)
-                            : importWh;
+            levelsWh[slot] = importWh;
+            if (mayStep && (report.hasClaims() || report.requestedWh().get(epochSlot) != 0)) {
+                levelsWh[slot] = computeQuietLevelWh(epochSlot, oldLevelWh, importWh);
+                boolean crossesEdge =
+                        link.getCurves().clampToTranche(epochSlot, oldLevelWh, levelsWh[slot]) != levelsWh[slot];
+                spansWh[slot] = crossesEdge ? levelsWh[slot] - oldLevelWh : 0;
+            }
             boolean isMoving = importWh != oldLevelWh || importWh != levelsWh[slot];
             roundDue |= isMoving;
             mayBeAwaited |= mayStep && isMoving;
@@ -417,7 +421,7 @@ public final class SupplyBalancer {
         SlotValues levels = SlotValues.copyOf(horizon.toEpochSlot(0), levelsWh);
         // The open offer of a feeder that is cut off keeps its shard from releasing, which must not stop the balancing.
         if (report.hasExcessShare() && (connected || !round.movesShares()) && nowMillis != round.id()) {
-            return new Round(nowMillis, true, levels, connected, true, false);
+            return new Round(nowMillis, true, levels, SlotValues.ZEROS, connected, true, false);
         }
         int minIntervalMillis = pace.isDeferring() ? BUSY_ROUND_INTERVAL_MILLIS : ROUND_INTERVAL_MILLIS;
         // New curves can put the loads into different tranches, so they carry the level without a delay. A share round
@@ -428,24 +432,38 @@ public final class SupplyBalancer {
         if (roundDue && Math.abs(nowMillis - round.id()) >= intervalMillis) {
             roundPeriodId = link.getPeriods().lastId();
             roundDue = false;
-            return new Round(nowMillis, true, levels, connected, false, quiet);
+            return new Round(
+                    nowMillis,
+                    true,
+                    levels,
+                    SlotValues.copyOf(horizon.toEpochSlot(0), spansWh),
+                    connected,
+                    false,
+                    quiet);
         }
         reportDue = roundDue;
-        return new Round(round.id(), false, round.levelsWh(), round.connected(), round.movesShares(), round.quiet());
+        return new Round(
+                round.id(),
+                false,
+                round.levelsWh(),
+                SlotValues.ZEROS,
+                round.connected(),
+                round.movesShares(),
+                round.quiet());
     }
 
-    /**
-     * Returns the next level on the way to {@code importWh} and the requested depth in its tranche. It passes one tranche in each round, so that
-     * idle shards take all load at the level's price, and the whole saving arises on the shard that has traded.
-     */
+    /** Returns the next level on the way to {@code importWh}, and then to the requested depth in its tranche. */
     private long computeQuietLevelWh(long epochSlot, long oldLevelWh, long importWh) {
         SupplyCurves curves = link.getCurves();
         long requestedWh = link.getSupplyReport().requestedWh().get(epochSlot);
-        long levelWh = curves.clampToTranche(epochSlot, importWh, IntegerMath.saturate(importWh + requestedWh));
+        // The shard could not give all of a span that included requests, but would pay its mean price.
+        long levelWh = curves.clampToTranche(epochSlot, oldLevelWh, importWh) == importWh
+                ? curves.clampToTranche(epochSlot, importWh, IntegerMath.saturate(importWh + requestedWh))
+                : importWh;
         // A shard can take only its own part of a tranche in one round, so the others may still offer some.
         int sign = Long.signum(levelWh - oldLevelWh);
         boolean hasUnusedDepth = sign * link.getSupplyReport().offeredWh().get(epochSlot) < 0;
-        return curves.clampToTranche(epochSlot, oldLevelWh + (hasUnusedDepth ? 0 : sign), levelWh);
+        return hasUnusedDepth ? curves.clampToTranche(epochSlot, oldLevelWh, levelWh) : levelWh;
     }
 
     /** Must follow the reading of the boundary. */

@@ -234,8 +234,10 @@ public final class SupplyPosition {
         return hasSupply(epochSlot)
                 ? IntegerMath.clamp(
                         targetWh,
-                        findLevelEdgeWh(epochSlot, Direction.EXPORT, round),
-                        findLevelEdgeWh(epochSlot, Direction.IMPORT, round))
+                        findLevelEdgeWh(
+                                epochSlot, Direction.EXPORT, round.levelsWh().get(epochSlot)),
+                        findLevelEdgeWh(
+                                epochSlot, Direction.IMPORT, round.levelsWh().get(epochSlot)))
                 : targetWh;
     }
 
@@ -325,24 +327,32 @@ public final class SupplyPosition {
         return sign * Math.max(0, Math.min(roundedUpWh, unofferedWh));
     }
 
-    private int findLevelTranche(long epochSlot, Round round) {
-        return curves.findTranche(
-                epochSlot, SupplyCurves.WHOLE_SHARE, round.levelsWh().get(epochSlot));
+    /**
+     * Returns the offer of a shard that lies behind the level of a round with a span. It is the whole shard's, because only the mean cost of
+     * the whole is within the span's. Any part of it is then cheaper still.
+     */
+    long computeSpanOfferWh(long epochSlot, long targetWh, Round round) {
+        long levelWh = round.levelsWh().get(epochSlot);
+        long spanWh = round.spansWh().get(epochSlot);
+        long spanCost = curves.computeCost(epochSlot, SupplyCurves.WHOLE_SHARE, levelWh - spanWh, levelWh);
+        Direction direction = spanWh > 0 ? Direction.IMPORT : Direction.EXPORT;
+        long lowWh = 0;
+        for (long highWh = Math.abs(computeOfferWh(epochSlot, targetWh, 1, 1)); lowWh < highWh; ) {
+            long middleWh = (lowWh + highWh + 1) >>> 1;
+            if (computeAmount(epochSlot, direction, middleWh)
+                    <= IntegerMath.scale(spanCost, middleWh, Math.abs(spanWh))) {
+                lowWh = middleWh;
+            } else {
+                highWh = middleWh - 1;
+            }
+        }
+        return -direction.getSign() * lowWh;
     }
 
-    int findLevelPrice(long epochSlot, Round round) {
-        return curves.getPrice(findLevelTranche(epochSlot, round));
-    }
-
-    /** Returns the shard's load at which the tranche of the round's level ends in {@code direction}. */
-    long findLevelEdgeWh(long epochSlot, Direction direction, Round round) {
-        return curves.getEndWh(epochSlot, getShare(), findLevelTranche(epochSlot, round), direction);
-    }
-
-    /** Returns the energy that can trade in {@code direction} before it leaves the tranche of the round's level. It can be negative. */
-    long computeLevelDepthWh(long epochSlot, Direction direction, Round round) {
-        return direction.getSign()
-                * (findLevelEdgeWh(epochSlot, direction, round) - getPricedLoadWh(epochSlot, direction));
+    /** Returns the shard's load at which the tranche of the tree's {@code levelWh} ends in {@code direction}. */
+    long findLevelEdgeWh(long epochSlot, Direction direction, long levelWh) {
+        return curves.getEndWh(
+                epochSlot, getShare(), curves.findTranche(epochSlot, SupplyCurves.WHOLE_SHARE, levelWh), direction);
     }
 
     /** Returns the tree's load, if the open offers are accepted and no other shard has traded since {@code round} opened. */

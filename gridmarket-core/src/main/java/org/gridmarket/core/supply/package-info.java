@@ -15,8 +15,8 @@
  *   <li>Each parent commits equal amounts in both directions, among the children that have answered.
  * </ol>
  *
- * <p>A round is <i>quiet</i> if the tree is connected and only a few devices have traded. Its level passes one tranche at a time, and only the
- * feeders that have traded offer load. The other shards thus take it at the level's price, and a feeder can value what its own shard saves.
+ * <p>A round is <i>quiet</i> if the tree is connected and only a few devices have traded. Only the feeders that have traded offer
+ * load. The other shards take it at no more than the mean price from the last level to the new one, so a feeder can value what its shard saves.
  * It pays that to its {@linkplain org.gridmarket.core.supply.RebateClaim claims}, which never takes the shard below the cost of its load.
  * For an order that its limit price has stopped, the level also includes the <i>requested</i> energy, and the shard offers that much more.
  *

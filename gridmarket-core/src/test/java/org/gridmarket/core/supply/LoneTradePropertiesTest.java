@@ -107,7 +107,10 @@ class LoneTradePropertiesTest {
     void commandCostsTheSameOnAnyNumberOfShards(long seed) {
         Random random = new Random(seed);
         for (int slot = 0; slot < SLOT_COUNT; slot++) {
-            supplies.add(SupplyModel.createRandom(random, BASE_WATTS));
+            supplies.add(
+                    seed % 5 == 4
+                            ? SupplyModel.createNarrow(random, BASE_WATTS)
+                            : SupplyModel.createRandom(random, BASE_WATTS));
         }
         int[] feederWatts =
                 random.ints(random.nextInt(2, 8), 200_000, 2_000_000).toArray();
@@ -165,6 +168,39 @@ class LoneTradePropertiesTest {
         }
         grids.forEach(grid -> grid.advanceTo(toSlotMillis(SLOT_COUNT + 1)));
         grids.forEach(TestGrid::finishAudit);
+    }
+
+    /** The second command follows within 2 s, so it can precede the first one's rebate. Its order has one slot, whose dearest Wh go. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void orderThatIsLoweredAtOnceCostsTheSameOnAnyNumberOfShards(long seed) {
+        Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+        for (int slot = 0; slot < SLOT_COUNT; slot++) {
+            supplies.add(SupplyModel.createRandom(random, BASE_WATTS));
+        }
+        int[] feederWatts =
+                random.ints(random.nextInt(2, 8), 200_000, 2_000_000).toArray();
+        TestGrid grid = buildGrid(20_000_000, feederWatts, random.nextInt(2, 6));
+        grid.enrolDevice(TestGrid.createDevice("device", "feeder-0"));
+        TestOrder terms = TestOrder.of(random.nextBoolean() ? Side.SELL : Side.BUY, random.nextInt(1000, 7000))
+                .withPower(POWER_WATTS);
+        long keptWh = random.nextBoolean() ? 0 : random.nextLong(terms.energyWh());
+        ReferenceOrder order = new ReferenceOrder(terms);
+        long expectedAmount = order.setEnergy(terms.energyWh()) + order.setEnergy(keptWh);
+
+        grid.place("device", terms);
+        int tickCount = random.nextInt(9);
+        grid.runTicks(tickCount);
+        runCommand(grid, "device", terms, keptWh);
+
+        // RebateTest has the expected failure for an order that takes the tree itself across an edge.
+        SupplyModel supply = supplies.get(0);
+        boolean crossesEdge = supply.findPrice(0) != supply.findPrice(order.sign * terms.energyWh());
+        long tolerance = 2L * feederWatts.length * supply.computePriceRange();
+        assertThat(GridAccounts.sumAmounts(grid, "device"))
+                .as("after %d ticks", tickCount)
+                .isBetween(expectedAmount - tolerance, crossesEdge ? Long.MAX_VALUE : expectedAmount + tolerance);
+        grid.finishAudit();
     }
 
     /** Returns the amounts of all events in the next 10 s. A limit order gets two minutes, which a narrow tranche can take. */

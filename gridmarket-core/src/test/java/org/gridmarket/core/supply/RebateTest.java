@@ -1,6 +1,7 @@
 package org.gridmarket.core.supply;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
@@ -112,26 +113,87 @@ class RebateTest {
         grid.finishAudit();
     }
 
-    /** Each edge takes a round, so the 100 edges take longer than the timeout of a claim. */
-    @Test
-    void claimDoesNotTimeOutWhileRoundsMoveItsEnergy() {
-        assertTreeAmountAcrossManyEdges(150_000);
+    /** The order is lowered before the shard's offer, while that is open, between the commit and the payment, or after all. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 20})
+    void loweredOrderEndsAtTheAmountOfOneShard(int tickCount) {
+        buyAcrossTheEdge(1);
+        grid.runTicks(tickCount);
+        grid.amend("a", buy(2800));
+        grid.runPriceRounds();
+
+        assertThat(sumAmounts(grid, "a")).isEqualTo(2800L * LOW_PRICE);
+        grid.cancel("a");
+        grid.runPriceRounds();
+        assertThat(sumAmounts(grid, "a")).isZero();
+        grid.finishAudit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 20})
+    void cancelBeforeTheRebateLosesNothing(int tickCount) {
+        buyAcrossTheEdge(1);
+        grid.runTicks(tickCount);
+        grid.cancel("a");
+        grid.runPriceRounds();
+
+        assertThat(sumAmounts(grid, "a")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 20})
+    void saleOfTheSameHomeLeavesTheRebateOfTheRest(int tickCount) {
+        buyAcrossTheEdge(1);
+        grid.runTicks(tickCount);
+        grid.submit("a", Action.PLACE, "sale", sell(200), Command.NO_QUOTE);
+        grid.runPriceRounds();
+
+        assertThat(sumAmounts(grid, "a")).isBetween(2800L * LOW_PRICE, 2600L * LOW_PRICE + 200L * HIGH_PRICE);
+        grid.finishAudit();
     }
 
     @Test
-    @ExpectedFailure("each tranche edge that the tree's load crosses takes a round")
+    @ExpectedFailure("a round's price is the mean up to a level that still includes the released energy")
+    void orderThatIsLoweredAtOnceAcrossAnEdgeOfTheTreeEndsAtTheAmountOfOneShard() {
+        for (int tickCount = 0; tickCount < 4; tickCount++) {
+            int slot = tickCount + 1;
+            String orderId = "order-" + slot;
+            grid.publishSupply(
+                    "gsp",
+                    toSlotMillis(slot),
+                    toSlotMillis(slot + 1),
+                    new Tranche(LOW_PRICE, 8000),
+                    new Tranche(HIGH_PRICE, 400_000));
+            grid.runPriceRounds();
+            grid.submit(
+                    "a", Action.PLACE, orderId, buy(5000).withPower(10_000).withSlots(slot, slot), Command.NO_QUOTE);
+            grid.runTicks(tickCount);
+            grid.submit("a", Action.AMEND, orderId, buy(3500).withSlots(slot, slot), Command.NO_QUOTE);
+            grid.runPriceRounds();
+
+            assertThat(sumAmounts(grid, "a")).isCloseTo(slot * 3500L * LOW_PRICE, within(10L * HIGH_PRICE));
+        }
+    }
+
+    @Test
+    @ExpectedFailure("the sale has its home's floor price, and the release margin keeps the rest of its shard's")
+    void saleOfTheSameHomeBeforeTheRebateEndsAtTheAmountOfOneShard() {
+        buyAcrossTheEdge(1);
+        grid.submit("a", Action.PLACE, "sale", sell(200), Command.NO_QUOTE);
+        grid.runPriceRounds();
+
+        assertThat(sumAmounts(grid, "a")).isEqualTo(2800L * LOW_PRICE);
+    }
+
+    @Test
     void rebateAcrossManyEdgesIsPaidWithinTenSeconds() {
-        assertTreeAmountAcrossManyEdges(10_000);
-    }
-
-    private void assertTreeAmountAcrossManyEdges(int elapsedMillis) {
         Tranche[] tranches = IntStream.range(0, 250)
                 .mapToObj(index -> new Tranche(LOW_PRICE + 100 * index, 60))
                 .toArray(Tranche[]::new);
         grid.publishSupply("gsp", toSlotMillis(0), toSlotMillis(2), tranches);
         grid.runPriceRounds();
         grid.place("a", buy(3000));
-        grid.runTicks(elapsedMillis / ShardClock.TICK_MILLIS);
+        grid.runTicks(10_000 / ShardClock.TICK_MILLIS);
 
         long treeAmount = IntStream.range(0, 100)
                 .mapToLong(index -> 30L * (LOW_PRICE + 100 * index))

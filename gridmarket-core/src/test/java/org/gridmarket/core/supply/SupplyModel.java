@@ -19,6 +19,17 @@ record SupplyModel(List<Tranche> tranches, long baseWatts) {
         return new SupplyModel(tranches, baseWatts);
     }
 
+    /** Returns 30 tranches of up to 1.5 kWh, of which one order can cross a dozen. */
+    static SupplyModel createNarrow(Random random, long baseWatts) {
+        List<Tranche> tranches = new ArrayList<>();
+        int price = random.nextInt(-5000, 10_000);
+        for (int count = 0; count < 30; count++) {
+            tranches.add(new Tranche(price, count == 29 ? 50_000_000 : 2L * random.nextInt(100, 1500)));
+            price += random.nextInt(1, 2000);
+        }
+        return new SupplyModel(tranches, baseWatts);
+    }
+
     /** Returns the cost of changing the net import from {@code fromWh} to {@code toWh}. */
     long computeCost(long fromWh, long toWh) {
         return computeTotalCost(toWh) - computeTotalCost(fromWh);

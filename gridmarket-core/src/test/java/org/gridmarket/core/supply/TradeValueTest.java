@@ -80,6 +80,31 @@ class TradeValueTest {
         assertThat(grid.sumEnergyWh("c")).isZero();
     }
 
+    /** The buys and sales of "left" give its shard a tolerance that exceeds its imbalance. */
+    @ParameterizedTest
+    @ValueSource(ints = {24, 25, 26, 27, 28, 29, 30, 31})
+    void busyShardKeepsNoImbalanceOnARepublishedCurve(int publicationTick) {
+        buildSuppliedTree(4, 8000);
+        for (int tick = 0; tick < 44; tick++) {
+            for (int index = 0; index < 6; index++) {
+                String deviceId = index % 2 == 0 ? "a" : "b";
+                String orderId = "order-" + tick + "-" + index;
+                grid.submit(deviceId, Action.PLACE, orderId, buy(3000), Command.NO_QUOTE);
+                grid.submit(deviceId, Action.CANCEL, orderId, null, Command.NO_QUOTE);
+            }
+            if (tick == 8) {
+                grid.place("a", buy(2000));
+            } else if (tick == publicationTick) {
+                publishSupply(3000);
+            } else if (tick == publicationTick + 2) {
+                grid.place("c", buy(500).withLimitPrice(LOW_PRICE));
+            }
+            grid.runTicks(1);
+        }
+
+        assertThat(grid.sumEnergyWh("c")).isZero();
+    }
+
     /** The publication follows the buy too closely for a round, so it arrives with the first level that includes the buy. */
     @Test
     void commandThatFollowsARepublicationGetsNoTrancheThatTheLoadHasUsed() {

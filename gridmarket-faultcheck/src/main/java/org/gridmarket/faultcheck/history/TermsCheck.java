@@ -27,7 +27,6 @@ final class TermsCheck implements Consumer<Observation> {
             wattsByMillis.put(period, watts);
             oldPowers.forEach((part, oldWatts) -> wattsByMillis.put(part, oldWatts + watts));
         }
-
     }
 
     private final Findings findings;
@@ -81,7 +80,9 @@ final class TermsCheck implements Consumer<Observation> {
         return powers.subRangeMap(Range.closedOpen(fromMillis, toMillis)).asMapOfRanges().entrySet().stream()
                 .filter(step -> step.getValue() > 0)
                 .mapToLong(step -> 1
-                        + step.getValue() * (step.getKey().upperEndpoint() - step.getKey().lowerEndpoint()) / HOUR_MILLIS)
+                        + step.getValue()
+                                * (step.getKey().upperEndpoint() - step.getKey().lowerEndpoint())
+                                / HOUR_MILLIS)
                 .sum();
     }
 

@@ -176,7 +176,11 @@ final class OrderAudit {
             }
             if (order.withdrawnDeadlineMillis > 0 && order.maxLaterCharge > 0) {
                 withdrawnOrders.addOrder(
-                        event, order.withdrawnStartMillis, order.withdrawnDeadlineMillis, order.maxPowerWatts, order.maxLaterCharge);
+                        event,
+                        order.withdrawnStartMillis,
+                        order.withdrawnDeadlineMillis,
+                        order.maxPowerWatts,
+                        order.maxLaterCharge);
             }
         }
     }
