@@ -19,6 +19,8 @@ import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.control.rebalancing.MarketMover;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.OrderTerms;
@@ -70,7 +72,10 @@ class FullCellTest {
 
             fillCell(client, 0);
             assertThat(moveMarket(client, "empty", FIRST_CELL_SHARD_ID)).contains("has no memory");
+            assertThatThrownBy(() -> runDryEnrolment(client, "full", 1))
+                    .hasMessageContaining("no memory for more than 0 new devices");
 
+            assertThat(runDryEnrolment(client, "empty", 5000)).isEqualTo(5000);
             fillCell(client, 1);
             AddFeederRequest request = AddFeederRequest.newBuilder()
                     .setId("refused")
@@ -81,6 +86,13 @@ class FullCellTest {
                     .hasMessageContaining("has no memory");
             assertThat(maintenance.readState().getMarketsCount()).isEqualTo(4);
         }
+    }
+
+    private static long runDryEnrolment(GridClient client, String feederId, int deviceCount) {
+        List<Device> devices = IntStream.range(0, deviceCount)
+                .mapToObj(index -> new Device("new-" + index, "new-" + index, feederId, DeviceKind.EV, 7000, 0))
+                .toList();
+        return Futures.await(client.getOperations().enrolDevices(devices, /* isDryRun= */ true));
     }
 
     private static void fillCell(GridClient client, int cellIndex) {

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,7 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.protocol.v1.ApplyOperationsRequest;
+import org.gridmarket.protocol.v1.ApplyOperationsResponse;
 import org.gridmarket.protocol.v1.OperationServiceGrpc;
 
 /**
@@ -39,6 +41,7 @@ final class BulkEnrolment {
     private long executedCount;
     private long remainingQuota;
     private final Map<String, Integer> newCountsByFeederId = new HashMap<>();
+    private final Map<Set<String>, Long> newCountsByNodeIds = new HashMap<>();
 
     private record Batch(int shardId, List<Integer> indexes) {}
 
@@ -96,8 +99,9 @@ final class BulkEnrolment {
         newCount = 0;
         executedCount = 0;
         newCountsByFeederId.clear();
+        newCountsByNodeIds.clear();
         remainingQuota = Long.MAX_VALUE;
-        return runInTurn(batches, this::checkBatch).thenApply(done -> {
+        return runInTurn(batches, batch -> checkBatch(table, batch)).thenApply(done -> {
             if (newCount > remainingQuota) {
                 throw new ClientException(
                         ClientException.Kind.PERMISSION_DENIED,
@@ -107,7 +111,7 @@ final class BulkEnrolment {
         });
     }
 
-    private CompletableFuture<?> checkBatch(Batch batch) {
+    private CompletableFuture<?> checkBatch(RoutingTable table, Batch batch) {
         ApplyOperationsRequest request = ApplyOperationsRequest.newBuilder()
                 .setShardId(batch.shardId())
                 .setDryRun(true)
@@ -126,11 +130,22 @@ final class BulkEnrolment {
                                     newCountsByFeederId.merge(feederId, count, Integer::sum),
                                     0,
                                     response.getRemainingDeviceCountsOrThrow(feederId)));
+                    checkMemory(Objects.requireNonNull(table.shards().get(batch.shardId())), response);
                     newCount += response.getNewDeviceCount();
                     executedCount += response.getExecutedDeviceCount();
                     remainingQuota =
                             response.hasRemainingDeviceQuota() ? response.getRemainingDeviceQuota() : remainingQuota;
                 });
+    }
+
+    private void checkMemory(RoutingTable.Shard shard, ApplyOperationsResponse response) {
+        long count =
+                newCountsByNodeIds.merge(Set.copyOf(shard.replicaNodeIds()), response.getNewDeviceCount(), Long::sum);
+        if (response.hasRemainingMemoryDeviceCount() && count > response.getRemainingMemoryDeviceCount()) {
+            throw new InvalidInputException("the nodes of shard " + shard.id() + " have no memory for more than "
+                    + response.getRemainingMemoryDeviceCount()
+                    + " new devices; raise their heap size, or move markets to another cell");
+        }
     }
 
     private List<Batch> splitIntoBatches(RoutingTable table) {

@@ -20,6 +20,11 @@ public record CachedRouting(ControlCache cache) implements ShardRouting {
     }
 
     @Override
+    public List<Integer> listShardIds() {
+        return cache.getView().getMarketShardIds();
+    }
+
+    @Override
     public List<MarketAssignment> listMarkets(int shardId) {
         return cache.getView().getState().getMarketsList().stream()
                 .filter(market -> market.getShardId() == shardId)

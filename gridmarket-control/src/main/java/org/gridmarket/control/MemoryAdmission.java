@@ -90,7 +90,7 @@ final class MemoryAdmission {
     private Optional<String> findShortage(List<String> nodeIds, long addedBytes, boolean isUrgent) {
         for (String id : nodeIds) {
             NodeStatus status = statusReader.apply(id);
-            MarketMemory memory = new MarketMemory(status.getMemoryUsedBytes(), status.getMemoryLimitBytes());
+            MarketMemory memory = new MarketMemory(status.getMemoryUsedBytes(), status.getCellMemoryLimitBytes());
             long maxBytes = isUrgent ? memory.getOperatorLimitBytes() : memory.getEnrolmentLimitBytes();
             if (memory.limitBytes() > 0 && memory.usedBytes() + addedBytes > maxBytes) {
                 return Optional.of(id + " has no memory for " + (addedBytes >> 10)

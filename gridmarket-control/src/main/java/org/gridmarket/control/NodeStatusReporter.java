@@ -62,6 +62,7 @@ final class NodeStatusReporter {
                 .setDiskState(disk.getState())
                 .setMemoryUsedBytes(shardHost.getMarketMemory().usedBytes())
                 .setMemoryLimitBytes(shardHost.getMarketMemory().limitBytes())
+                .setCellMemoryLimitBytes(shardHost.getCellMemory().limitBytes())
                 .setMemoryState(shardHost.getMarketMemory().getState())
                 .putAllReservedMoveBytes(memoryAdmission.getReservations())
                 .putAllParameterHashes(mapLeaders(

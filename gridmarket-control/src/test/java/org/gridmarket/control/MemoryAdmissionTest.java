@@ -70,7 +70,7 @@ class MemoryAdmissionTest {
                         .build()
                 : NodeStatus.newBuilder()
                         .setMemoryUsedBytes(usedBytes)
-                        .setMemoryLimitBytes(1000)
+                        .setCellMemoryLimitBytes(1000)
                         .build();
     }
 

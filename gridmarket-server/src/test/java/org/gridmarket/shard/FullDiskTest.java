@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.gridmarket.core.market.MemoryModel;
 import org.gridmarket.core.market.Operation;
@@ -248,6 +249,41 @@ class FullDiskTest {
             assertThat(response.getError()).contains("no memory for more scheduled limits");
             assertThat((long) response.getAppliedCount())
                     .isBetween(100L, limitBytes / MemoryModel.SCHEDULED_LIMIT_BYTES);
+        }
+    }
+
+    @Test
+    void concurrentEnrolmentsShareTheMemoryOfANodeThatIsDown(@TempDir Path directory) throws IOException {
+        try (ShardCluster cluster = new ShardCluster(directory)) {
+            TestClient client = TestClient.loadGrid(cluster);
+            String leaderId = cluster.awaitLeaderId(FAR_SHARD);
+            String followerId = leaderId.equals("a") ? "b" : "a";
+            long limitBytes = 1_000_000;
+            cluster.getHost(followerId).setMemoryLimitBytes(limitBytes);
+            awaitCondition()
+                    .until(() -> ShardCluster.NODE_IDS.stream()
+                            .allMatch(nodeId ->
+                                    cluster.getHost(nodeId).getCellMemory().limitBytes() == limitBytes));
+            cluster.stopNode(followerId);
+
+            List<CompletableFuture<String>> errors = IntStream.range(0, 8)
+                    .mapToObj(request -> new Operation.EnrolDevices(
+                            "far",
+                            IntStream.range(0, 1000)
+                                    .mapToObj(index -> request + "-" + index)
+                                    .map(id -> new Device(id, id, "far", DeviceKind.EV, 7000, 0))
+                                    .toList()))
+                    .map(enrolment -> CompletableFuture.supplyAsync(
+                            () -> client.applyOperations(FAR_SHARD, List.of(enrolment))
+                                    .getError(),
+                            task -> new Thread(task).start()))
+                    .toList();
+
+            assertThat(errors)
+                    .map(CompletableFuture::join)
+                    .filteredOn(String::isEmpty)
+                    .hasSizeBetween(1, 2);
+            assertThat(cluster.getHost(leaderId).reserveMemory(0)).isZero();
         }
     }
 

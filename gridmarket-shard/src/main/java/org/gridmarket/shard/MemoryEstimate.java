@@ -14,13 +14,13 @@ final class MemoryEstimate {
     private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MAX_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(8);
 
-    /** The rows of that many new orders take about 15 MB. */
-    private static final long MAX_UNMEASURED_COMMANDS = 50_000;
+    /** About 50,000 events. Each new order and each fill is one, also a fill that no command causes. */
+    private static final long MAX_UNMEASURED_HISTORY_BYTES = 3_000_000;
 
     private long measuredBytes;
     private long measurementNanos;
     private long admittedBytesAtMeasurement;
-    private long unmeasuredCommandCount;
+    private long unmeasuredHistoryBytes;
     private long intervalNanos;
     private volatile long bytes;
 
@@ -32,13 +32,13 @@ final class MemoryEstimate {
         return bytes;
     }
 
-    /** Accounts for {@code entry}, after which the markets have admitted {@code admittedBytes} in all. */
-    void recordEntry(LogEntry entry, long commandCount, long admittedBytes, long nowNanos, LongSupplier measurement) {
-        unmeasuredCommandCount += commandCount;
-        // admittedBytes counts neither the devices and markets of operations nor the rows of orders.
+    /** Accounts for {@code entry}, which has added {@code historyBytes} to the history, and after which the markets have admitted {@code admittedBytes} in all. */
+    void recordEntry(LogEntry entry, long historyBytes, long admittedBytes, long nowNanos, LongSupplier measurement) {
+        unmeasuredHistoryBytes += historyBytes;
+        // admittedBytes counts neither the rows of orders nor the fills beyond their reservations.
         if (entry.getOperationBatchesCount() > 0
                 || entry.getMemoryState() != MemoryState.MEMORY_OK
-                || unmeasuredCommandCount > MAX_UNMEASURED_COMMANDS) {
+                || unmeasuredHistoryBytes > MAX_UNMEASURED_HISTORY_BYTES) {
             intervalNanos = MIN_INTERVAL_NANOS;
         }
         boolean importsMarkets = entry.getOperationBatchesList().stream()
@@ -55,7 +55,7 @@ final class MemoryEstimate {
         bytes = newBytes;
         admittedBytesAtMeasurement = admittedBytes;
         measurementNanos = nowNanos;
-        unmeasuredCommandCount = 0;
+        unmeasuredHistoryBytes = 0;
         intervalNanos = MAX_INTERVAL_NANOS;
     }
 }

@@ -1,8 +1,11 @@
 package org.gridmarket.shard;
 
 import com.google.common.collect.Comparators;
+import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.function.Supplier;
+import org.gridmarket.core.config.MarketParameters;
+import org.gridmarket.core.market.MemoryModel;
 import org.gridmarket.protocol.control.DiskState;
 import org.gridmarket.protocol.control.MemoryState;
 import org.slf4j.Logger;
@@ -48,6 +51,13 @@ public final class ReplicaResources {
     /** Returns the state of the fullest heap among the shard's nodes. This node's is current, and its peers' are sampled. */
     public MemoryState getMemoryState() {
         return Comparators.max(memoryState, nodeMemory.get().getState());
+    }
+
+    /** Orders stop at the memory limit, and those in flight on a node's three shards must fit between that and the operator's limit. */
+    int computeMaxInFlightOrderCount(MarketParameters parameters) {
+        MarketMemory memory = nodeMemory.get();
+        long freeBytes = memory.getOperatorLimitBytes() - Math.min(memory.usedBytes(), memory.limitBytes());
+        return Math.max(1, Ints.saturatedCast(freeBytes / 3 / MemoryModel.estimateMaxOrderBytes(parameters)));
     }
 
     void setMemoryState(MemoryState newState) {

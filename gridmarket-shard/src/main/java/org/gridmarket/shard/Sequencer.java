@@ -104,6 +104,11 @@ final class Sequencer {
             return MemoryState.MEMORY_OK;
         }
 
+        /** Returns how many orders, which the memory state does not reflect yet, fit the memory. It is positive. */
+        default int getMaxInFlightOrderCount() {
+            return Integer.MAX_VALUE;
+        }
+
         default List<String> listMemoryFullOwners() {
             return List.of();
         }
@@ -326,7 +331,10 @@ final class Sequencer {
     }
 
     private int getCommandLimit() {
-        return Math.min(policy.getEntryCommandLimit(), policy.getInFlightCommandLimit() - inFlightCommandCount);
+        return Math.min(
+                policy.getEntryCommandLimit(),
+                Math.min(policy.getInFlightCommandLimit(), environment.getMaxInFlightOrderCount())
+                        - inFlightCommandCount);
     }
 
     private long getOperationByteLimit() {

@@ -16,6 +16,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -58,6 +59,8 @@ public final class ShardHost implements AutoCloseable {
             new ScheduledThreadPoolExecutor(1, ThreadPriority.BACKGROUND.createThreadFactory("history-compression"));
     private final double clockSpeed;
     private volatile long memoryLimitBytes = MarketMemory.computeLimitBytes();
+    private volatile long peerMemoryLimitBytes = Long.MAX_VALUE;
+    private final AtomicLong reservedMemoryBytes = new AtomicLong();
     private final Map<Integer, ShardReplica> replicasByShardId = new ConcurrentSkipListMap<>();
     private CpuCores.Times sampledCoreTimes = CpuCores.Times.UNKNOWN;
 
@@ -91,7 +94,7 @@ public final class ShardHost implements AutoCloseable {
                 clockExchange,
                 time,
                 new CpuMeter(system::getProcessCpuTime, coreCount, System.nanoTime()),
-                this::getMarketMemory,
+                this::getCellMemory,
                 new RoundClock(),
                 new StandbyPolicy(StandbyPolicy.readMaxCpuPercent(), coreCount, System.nanoTime()),
                 transport.getEventLoop(),
@@ -109,7 +112,8 @@ public final class ShardHost implements AutoCloseable {
         schedulePeriodically(HASH_REPORT_MILLIS, () -> listReplicas().forEach(this::sendHashReport));
         schedulePeriodically(
                 CURVE_MEMORY_REPORT_MILLIS,
-                () -> curveMemory.sendReports(replicasByShardId.keySet(), computeOwnCurveBytesPerMarket()));
+                () -> curveMemory.sendReports(
+                        replicasByShardId.keySet(), computeOwnCurveBytesPerMarket(), memoryLimitBytes));
     }
 
     /** Starts this node's replica in the background, unless it runs. An empty directory recovers from the peers. */
@@ -223,9 +227,19 @@ public final class ShardHost implements AutoCloseable {
                 listReplicas().stream().mapToLong(ShardReplica::getMemoryBytes).sum(), memoryLimitBytes);
     }
 
+    /** Like {@link #getMarketMemory}, with the least limit among the nodes that hold the same markets, whether or not they are running. */
+    public MarketMemory getCellMemory() {
+        return new MarketMemory(getMarketMemory().usedBytes(), Math.min(memoryLimitBytes, peerMemoryLimitBytes));
+    }
+
+    /** Adds to the memory of the operations that are admitted and not applied yet, and returns the total. */
+    public long reserveMemory(long bytes) {
+        return reservedMemoryBytes.addAndGet(bytes);
+    }
+
     /** Returns the memory that a market has for its supply curves, on the node with the least among those that hold this node's markets or their descendants. */
     public long computeCurveBytesPerMarket() {
-        return curveMemory.getMinBytesPerMarket(computeOwnCurveBytesPerMarket());
+        return curveMemory.getMinBytesPerMarket(replicasByShardId.keySet(), computeOwnCurveBytesPerMarket());
     }
 
     private long computeOwnCurveBytesPerMarket() {
@@ -266,6 +280,8 @@ public final class ShardHost implements AutoCloseable {
 
     private void updateDiskStates() {
         disks.takeSample(getMarketMemory().getState());
+        peerMemoryLimitBytes =
+                curveMemory.getMinLimitBytes(listReplicas().stream().flatMap(replica -> listPeerIds(replica).stream()));
         for (ShardReplica replica : listReplicas()) {
             List<String> nodeIds = node.routing().getReplicaNodeIds(replica.getShardId());
             List<String> memberIds = replica.getLog().getStatus().members();
@@ -349,7 +365,7 @@ public final class ShardHost implements AutoCloseable {
 
     private void receive(String senderId, PeerMessage message) {
         if (message.hasCurveBytesPerMarket()) {
-            curveMemory.recordReport(senderId, message.getCurveBytesPerMarket());
+            curveMemory.recordReport(senderId, message.getCurveBytesPerMarket(), message.getMemoryLimitBytes());
             return;
         }
         ShardReplica replica = findReplica(message.getShardId());

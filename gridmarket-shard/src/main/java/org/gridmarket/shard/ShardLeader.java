@@ -290,6 +290,11 @@ public final class ShardLeader {
         }
 
         @Override
+        public int getMaxInFlightOrderCount() {
+            return replica.getResources().computeMaxInFlightOrderCount(state.getParameters());
+        }
+
+        @Override
         public List<String> listMemoryFullOwners() {
             return state.getOwnerMemory().listFullOwners(node.memory().get());
         }

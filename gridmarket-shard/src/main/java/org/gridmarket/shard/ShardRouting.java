@@ -16,6 +16,10 @@ public interface ShardRouting extends ClockTopology {
         return 0;
     }
 
+    default List<Integer> listShardIds() {
+        return List.of();
+    }
+
     /** Returns the markets that the table assigns to {@code shardId}. */
     default List<MarketAssignment> listMarkets(int shardId) {
         return List.of();

@@ -149,6 +149,7 @@ public final class ShardState {
         try {
             EntryApplier current = requireApplier();
             applier = null;
+            long oldHistoryPosition = current.getView().historyPosition();
             EntryOutcome outcome = current.apply(index, term, entry);
             epochs = current.getEpochs();
             recoveryEpoch = current.getRecoveryEpoch();
@@ -162,7 +163,7 @@ public final class ShardState {
             ShardView view = current.getView();
             memory.recordEntry(
                     entry,
-                    outcome.getCommandCount(),
+                    view.historyPosition() - oldHistoryPosition,
                     view.queries().getAdmittedBytes(),
                     System.nanoTime(),
                     () -> measureMemory(view));

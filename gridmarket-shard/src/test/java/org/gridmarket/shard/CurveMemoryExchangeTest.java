@@ -26,23 +26,23 @@ class CurveMemoryExchangeTest {
 
     @Test
     void reportsToTheCellsOfAllAncestors() {
-        exchange.sendReports(List.of(3), 500);
+        exchange.sendReports(List.of(3), 500, 9000);
 
         assertThat(deliveries).containsExactlyInAnyOrder("500 to node-1", "500 to node-2", "500 to node-3");
     }
 
     @Test
-    void usesTheSmallestReportUntilItExpires() {
-        exchange.recordReport("node-2", 500);
+    void silentNodeCountsWhileItHoldsADescendant() {
+        exchange.recordReport("node-4", 500, 5000);
         time.advance(CurveMemoryExchange.MAX_REPORT_AGE_MILLIS - 1);
-        exchange.recordReport("node-3", 700);
+        exchange.recordReport("node-3", 700, 7000);
 
-        assertThat(exchange.getMinBytesPerMarket(1000)).isEqualTo(500);
-        assertThat(exchange.getMinBytesPerMarket(300)).isEqualTo(300);
+        assertThat(exchange.getMinBytesPerMarket(List.of(1), 1000)).isEqualTo(500);
+        assertThat(exchange.getMinBytesPerMarket(List.of(1), 300)).isEqualTo(300);
 
-        time.advance(1);
+        time.advance(2 * CurveMemoryExchange.MAX_REPORT_AGE_MILLIS);
 
-        assertThat(exchange.getMinBytesPerMarket(1000)).isEqualTo(700);
+        assertThat(exchange.getMinBytesPerMarket(List.of(1), 1000)).isEqualTo(700);
     }
 
     private static MarketAssignment createAssignment(String marketId, String parentId, int shardId) {
@@ -72,6 +72,11 @@ class CurveMemoryExchangeTest {
         @Override
         public List<String> getReplicaNodeIds(int shardId) {
             return List.of("node-" + shardId);
+        }
+
+        @Override
+        public List<Integer> listShardIds() {
+            return List.of(1, 2, 3, 4);
         }
 
         @Override

@@ -54,13 +54,13 @@ class MemoryEstimateTest {
         assertThat(measurementCount).isEqualTo(1);
     }
 
-    /** The entries are 100 ms apart, and each command admits 20 bytes. */
+    /** The entries are 100 ms apart, and each command admits 20 bytes and has an event of 60. */
     private void applyEntries(LogEntry entry, int entryCount, long commandsPerEntry) {
         for (int index = 0; index < entryCount; index++) {
             nowMillis += 100;
             admittedBytes += 20 * commandsPerEntry;
             estimate.recordEntry(
-                    entry, commandsPerEntry, admittedBytes, TimeUnit.MILLISECONDS.toNanos(nowMillis), () -> {
+                    entry, 60 * commandsPerEntry, admittedBytes, TimeUnit.MILLISECONDS.toNanos(nowMillis), () -> {
                         measurementCount++;
                         return MEASURED_BYTES;
                     });

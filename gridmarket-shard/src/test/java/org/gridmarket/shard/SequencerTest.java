@@ -84,6 +84,24 @@ class SequencerTest {
     }
 
     @Test
+    void keepsNoMoreOrdersInFlightThanFitTheMemory() {
+        runLoad(1100, 0);
+        log.commitMillis = 500;
+        log.maxInFlightOrderCount = 20;
+        for (int index = 0; index < 10; index++) {
+            offerBatch("client-" + index, 10);
+        }
+
+        runLoad(400, 0);
+        assertThat(log.proposalsByAppliedNanos.values().stream()
+                        .mapToInt(proposal -> proposal.commandCount)
+                        .sum())
+                .isEqualTo(20);
+        runLoad(4000, 0);
+        assertThat(maxLatencyMillis).hasSize(10);
+    }
+
+    @Test
     void proposesAsAPacedClientsBatchArrives() {
         for (int index = 0; index < 400; index++) {
             offerBatch(index < 200 ? "warm-up" : "paced", 30);
@@ -474,6 +492,12 @@ class SequencerTest {
         private long commitMillis = COMMIT_MILLIS;
         private final RoundClock roundClock = new RoundClock();
         private double cpuUtilization;
+        private int maxInFlightOrderCount = Integer.MAX_VALUE;
+
+        @Override
+        public int getMaxInFlightOrderCount() {
+            return maxInFlightOrderCount;
+        }
 
         @Override
         public BatchSchedule getRounds() {

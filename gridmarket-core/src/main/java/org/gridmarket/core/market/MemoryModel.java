@@ -71,6 +71,11 @@ public final class MemoryModel {
         return CURVE_TRANCHE_BYTES * countSlots(parameters);
     }
 
+    /** Returns the most that one order can reserve. */
+    public static long estimateMaxOrderBytes(MarketParameters parameters) {
+        return ORDER_BYTES + FILL_BYTES * countSlots(parameters);
+    }
+
     public static long countSlots(MarketParameters parameters) {
         return 1000L * Units.SECONDS_PER_HOUR * parameters.get(Parameter.HORIZON_HOURS) / parameters.getSlotMillis()
                 + 1;
@@ -85,8 +90,21 @@ public final class MemoryModel {
         return estimateForecastGrowthBytes(null, loads, nowMillis);
     }
 
-    /** Returns the memory that base load or supply add to {@code market} beyond the next week, and 0 for another operation. */
-    static long estimateGrowthBytes(@Nullable Market market, Operation operation, long nowMillis) {
+    /** Returns the memory of a new market, of devices without a row, or of base load or supply beyond the next week. */
+    static long estimateAddedBytes(ShardContext context, MarketRegistry markets, Operation operation) {
+        Market market = operation instanceof Operation.OnMarket change ? markets.find(change.marketId()) : null;
+        long nowMillis = context.clock.getMarketMillis();
+        if (operation instanceof Operation.AddMarket addition && market == null) {
+            return estimateMarketBytes(
+                    context.rules.getParameters(), addition.childIds().size());
+        }
+        if (operation instanceof Operation.EnrolDevices enrolment) {
+            return TRADING_DEVICE_BYTES
+                    * enrolment.devices().stream()
+                            .filter(device ->
+                                    !DeviceIndex.hasRow(markets.getDeviceIndex().find(device.id())))
+                            .count();
+        }
         if (operation instanceof Operation.PublishSupply supply) {
             return estimateSupplyGrowthBytes(
                     market, supply.slots().stream().filter(slot -> isBeyondNextWeek(slot.startMillis(), nowMillis)));

@@ -38,11 +38,13 @@ final class OperationHandler {
             markets.get(measurement.marketId())
                     .acceptMeasurement(measurement.timeMillis(), measurement.watts(), measurement.isUnconfirmed());
         } else if (operation instanceof Operation.AddMarket addMarket) {
+            long addedBytes = MemoryModel.estimateAddedBytes(context, markets, operation);
             addMarket(addMarket);
+            context.admittedForecastBytes += addedBytes;
         } else {
             Market market = markets.get(((Operation.OnMarket) operation).marketId());
             market.saveForSnapshot();
-            long addedBytes = MemoryModel.estimateGrowthBytes(market, operation, context.clock.getMarketMillis());
+            long addedBytes = MemoryModel.estimateAddedBytes(context, markets, operation);
             long oldScheduleBytes = MemoryModel.estimateScheduleBytes(market);
             applyToMarket(market, operation);
             if (operation instanceof Operation.Publication || operation instanceof Operation.LimitChange) {

@@ -128,7 +128,7 @@ public final class ShardQueries {
                 .sum();
     }
 
-    /** Returns a counter of the memory for the fills of accepted commands, forecasts, supply and limits. Unlike an estimate, it takes constant time. */
+    /** Returns a counter of the memory for the fills of accepted commands, and for markets, devices, forecasts, supply and limits. Unlike an estimate, it takes constant time. */
     public long getAdmittedBytes() {
         return MemoryModel.FILL_BYTES * context.scratch.getAdmittedFillCount() + context.admittedForecastBytes;
     }
@@ -152,19 +152,7 @@ public final class ShardQueries {
 
     /** Returns the memory that {@code operation} would add, which is 0 for a repeat. */
     public long estimateAddedBytes(Operation operation) {
-        if (operation instanceof Operation.AddMarket addition && markets.find(addition.marketId()) == null) {
-            return MemoryModel.estimateMarketBytes(
-                    getParameters(), addition.childIds().size());
-        }
-        if (operation instanceof Operation.EnrolDevices enrolment) {
-            return MemoryModel.TRADING_DEVICE_BYTES
-                    * enrolment.devices().stream()
-                            .filter(device -> !DeviceIndex.hasRow(deviceIndex.find(device.id())))
-                            .count();
-        }
-        return operation instanceof Operation.OnMarket change
-                ? MemoryModel.estimateGrowthBytes(markets.find(change.marketId()), change, getMarketMillis())
-                : 0;
+        return MemoryModel.estimateAddedBytes(context, markets, operation);
     }
 
     /** Returns the memory that {@code supply} would add within the next week, which {@link #estimateAddedBytes} omits. */

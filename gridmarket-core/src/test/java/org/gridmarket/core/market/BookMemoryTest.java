@@ -148,6 +148,16 @@ class BookMemoryTest {
     }
 
     @Test
+    void enrolledDevicesCountBeforeTheNextMeasurement() {
+        TestGrid grid = GridBuilder.describeFeeder(100_000).build();
+        long oldBytes = grid.getQueries("feeder").getAdmittedBytes();
+
+        grid.enrolDevice(TestGrid.createDevice("new", "feeder"));
+
+        assertThat(grid.getQueries("feeder").getAdmittedBytes() - oldBytes).isEqualTo(MemoryModel.TRADING_DEVICE_BYTES);
+    }
+
+    @Test
     void admissionCountsSupplyBeyondTheHorizon() {
         TestGrid grid = GridBuilder.describeFeeder(100_000).build();
         List<SlotSupply> slots = IntStream.range(30 * 48, 90 * 48)

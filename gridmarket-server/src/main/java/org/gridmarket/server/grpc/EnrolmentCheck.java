@@ -79,8 +79,9 @@ record EnrolmentCheck(ShardLeader leader, Caller caller, List<OperationProto.Ope
         return Math.max(0, caller.token().getDeviceQuota() - ownedCount - locations.ownedDeviceCount());
     }
 
-    ApplyOperationsResponse runDry(EnrolmentGuard.Locations locations) {
-        ApplyOperationsResponse.Builder response = ApplyOperationsResponse.newBuilder();
+    ApplyOperationsResponse runDry(EnrolmentGuard.Locations locations, long remainingMemoryDeviceCount) {
+        ApplyOperationsResponse.Builder response =
+                ApplyOperationsResponse.newBuilder().setRemainingMemoryDeviceCount(remainingMemoryDeviceCount);
         for (OperationProto.Operation message : operations) {
             if (!(OperationCodec.decode(message) instanceof Operation.EnrolDevices enrolment)) {
                 throw new InvalidInputException("dry_run takes only enrolments, not " + message.getKindCase());

@@ -19,11 +19,12 @@ import org.gridmarket.shard.MarketMemory;
 import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.ShardLeader;
 
-/** Adds up the memory that the operations of one request need, and refuses those that do not fit. */
+/** Reserves the memory that the operations of one request need until they are applied, and refuses those that do not fit. */
 final class MemoryAdmission {
     private static final int UNCONDITIONAL_TRANCHE_COUNT = 8;
 
     private final ShardLeader leader;
+    private final ShardHost host;
     private final MarketMemory memory;
     private final Map<String, LimitProjection> limitsByMarketId = new HashMap<>();
 
@@ -31,6 +32,7 @@ final class MemoryAdmission {
     private final List<Supplier<Growth>> growthsByIndex;
 
     private final long maxTrancheCount;
+    private long reservedBytes;
     private long requiredBytes;
 
     /** @param nearTermBytes the supply and limits within the next week, which {@code bytes} omits */
@@ -40,8 +42,8 @@ final class MemoryAdmission {
 
     MemoryAdmission(ShardLeader leader, ShardHost host, List<OperationProto.Operation> operations) {
         this.leader = leader;
-        memory = host.getMarketMemory();
-        requiredBytes = memory.usedBytes();
+        this.host = host;
+        memory = host.getCellMemory();
         maxTrancheCount = operations.stream().anyMatch(OperationProto.Operation::hasPublishSupply)
                 ? computeMaxTrancheCount(host.computeCurveBytesPerMarket())
                 : InputBounds.MAX_TRANCHES_PER_SLOT;
@@ -84,7 +86,10 @@ final class MemoryAdmission {
         if (growth.equals(Growth.NONE)) {
             return Optional.empty();
         }
-        requiredBytes += growth.bytes + growth.nearTermBytes;
+        reservedBytes += growth.bytes + growth.nearTermBytes;
+        // Another request's reservation ends only after the used bytes include it, so those are read last.
+        requiredBytes = host.reserveMemory(growth.bytes + growth.nearTermBytes)
+                + host.getCellMemory().usedBytes();
         if (operation.hasAddMarket()) {
             return describeRefusal(exceedsLimit(memory.limitBytes(), MemoryState.MEMORY_CRITICAL), "markets");
         }
@@ -100,6 +105,21 @@ final class MemoryAdmission {
         return describeRefusal(
                 exceedsLimit(memory.getEnrolmentLimitBytes(), MemoryState.MEMORY_LOW),
                 operation.hasEnrolDevices() ? "devices" : subject + " beyond the next week");
+    }
+
+    /** Must follow the result of the request. */
+    void releaseReservation() {
+        host.reserveMemory(-reservedBytes);
+    }
+
+    /** Returns the number of new devices that {@link #findRefusal} would admit now. */
+    static long countRemainingDevices(ShardLeader leader, ShardHost host) {
+        long reservedBytes = host.reserveMemory(0);
+        MarketMemory memory = host.getCellMemory();
+        return leader.getReplica().getResources().getMemoryState() == MemoryState.MEMORY_OK
+                ? Math.max(0, memory.getEnrolmentLimitBytes() - memory.usedBytes() - reservedBytes)
+                        / MemoryModel.TRADING_DEVICE_BYTES
+                : 0;
     }
 
     /** {@code state} is the one that any node of the shard reports from its own {@code limitBytes} on. */

@@ -71,7 +71,9 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
                             locations -> CompletableFuture.completedFuture(request.getOperationsList())
                                     .thenComposeAsync(
                                             operations -> request.getDryRun()
-                                                    ? CompletableFuture.completedFuture(enrolments.runDry(locations))
+                                                    ? CompletableFuture.completedFuture(enrolments.runDry(
+                                                            locations,
+                                                            MemoryAdmission.countRemainingDevices(leader, host)))
                                                     : applyUpToDuplicate(
                                                             leader,
                                                             caller,
@@ -91,10 +93,22 @@ final class OperationService extends OperationServiceGrpc.OperationServiceImplBa
             ApplyOperationsRequest request,
             EnrolmentCheck enrolments,
             EnrolmentGuard.Locations locations) {
-        List<OperationProto.Operation> operations = request.getOperationsList();
         enrolments.checkQuota(locations);
+        MemoryAdmission admission = new MemoryAdmission(leader, host, request.getOperationsList());
+        return CompletableFuture.completedFuture(admission)
+                .thenCompose(unused -> applyAdmitted(caller, request, enrolments, locations, admission))
+                .whenComplete((response, failure) -> admission.releaseReservation());
+    }
+
+    private static CompletableFuture<ApplyOperationsResponse> applyAdmitted(
+            Caller caller,
+            ApplyOperationsRequest request,
+            EnrolmentCheck enrolments,
+            EnrolmentGuard.Locations locations,
+            MemoryAdmission admission) {
+        ShardLeader leader = enrolments.leader();
+        List<OperationProto.Operation> operations = request.getOperationsList();
         OperationBatch.Builder batch = OperationBatch.newBuilder().setIsLoad(request.getIsLoad());
-        MemoryAdmission admission = new MemoryAdmission(leader, host, operations);
         OperationBudget budget = new OperationBudget(leader.getState().getParameters());
         for (OperationProto.Operation operation : operations) {
             if (!budget.tryAdd(operation, admission.countLimits(operation.getMarketId()))) {
