@@ -14,6 +14,9 @@ In each, a queued trade executed 250 ms after a publication, before the new curv
 
 **Test.** With this change alone, the three seeds pass on the commit of 0.3.0. Later rules have shifted them.
 
+Seed 12,500,151 was a fourth case: a rebate of the previous curve, paid 250 ms after a publication. Homes had paid 5p above the slot's cost, but the check charged the rebate to the new period.
+It now leaves such a rebate out of that period. On the commit of that run, the seed fails without this and passes with it.
+
 ## The rent of seed 2,405,170
 
 This was the check's fault too. A feeder sold 792 Wh of relief, and the buyer's feeder was recovered 360 ms later, so it bought none. The check excused the premium, which was posted at the sale.

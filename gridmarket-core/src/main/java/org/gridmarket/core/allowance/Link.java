@@ -442,9 +442,18 @@ public final class Link {
 
     /** Returns whether a request can expect a response. Unlike {@link #isFresh}, it stays true on an idle link with a long round trip. */
     public boolean isResponsive() {
+        return isResponsiveWithout(0);
+    }
+
+    /** Like {@link #isResponsive}, but a jump of this shard's real time is no silence. It must decide nothing about headroom. */
+    public boolean mayAnswer() {
+        return isResponsiveWithout(horizon.getClock().getRecentJumpMillis());
+    }
+
+    private boolean isResponsiveWithout(long skippedMillis) {
         return isFresh()
-                || (getSilenceMillis() <= getMaxAgeMillis()
-                        && horizon.getClock().getRealMillis() - echoedMillis <= 2L * getMaxAgeMillis());
+                || (getSilenceMillis() - skippedMillis <= getMaxAgeMillis()
+                        && horizon.getClock().getRealMillis() - skippedMillis - echoedMillis <= 2L * getMaxAgeMillis());
     }
 
     /** An echo can be one heartbeat of each end old. */

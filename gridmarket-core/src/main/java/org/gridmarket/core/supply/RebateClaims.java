@@ -45,7 +45,8 @@ public final class RebateClaims {
 
     /** Removes and returns the claims that have ended. Their due amounts must have been paid. */
     public List<RebateClaim> removeEndedClaims() {
-        long nowMillis = clock.getRealMillis();
+        // No round could run in a jump.
+        long nowMillis = clock.getMillisSinceJump() < TIMEOUT_MILLIS ? Long.MIN_VALUE : clock.getRealMillis();
         List<RebateClaim> oldClaims = claims;
         claims = oldClaims.stream().filter(claim -> !claim.hasEnded(nowMillis)).toList();
         return oldClaims.stream().filter(claim -> claim.hasEnded(nowMillis)).toList();

@@ -123,7 +123,7 @@ final class ShareDivision {
     private void excludeCutOffChildren(long[] weights) {
         boolean awaitsCutOffChild = false;
         for (int index = 0; index < children.length; index++) {
-            if (targetShares[index] > shares[index] && !children[index].isResponsive()) {
+            if (targetShares[index] > shares[index] && !children[index].mayAnswer()) {
                 weights[index] = 0;
                 awaitsCutOffChild = true;
             }

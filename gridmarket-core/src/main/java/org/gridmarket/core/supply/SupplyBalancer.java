@@ -165,7 +165,7 @@ public final class SupplyBalancer {
     }
 
     static int getCutOffShare(Link child) {
-        return child.isResponsive()
+        return child.mayAnswer()
                 ? child.getSupplyReport().cutOffShare()
                 : child.getSupplyReport().heldShare();
     }
@@ -292,7 +292,7 @@ public final class SupplyBalancer {
             SupplySignal sent = children[index].getSupplySignal();
             resharing |=
                     division.getShare(index) != sent.share() || division.getTargetShare(index) != sent.targetShare();
-            waiting |= signal.round().open() && children[index].isResponsive() && hasMissedRound(children[index]);
+            waiting |= signal.round().open() && children[index].mayAnswer() && hasMissedRound(children[index]);
         }
         if (resharing) {
             signalChildren(division);
@@ -356,8 +356,8 @@ public final class SupplyBalancer {
             report.importsWh().addTo(importsWh, firstEpochSlot);
             report.requestedWh().addTo(requestedWh, firstEpochSlot);
             requestsRound |= report.requestsRound() || hasMissedRound(child);
-            hasClaims |= report.hasClaims() && child.isResponsive();
-            hasExcessShare |= report.hasExcessShare() && child.isResponsive();
+            hasClaims |= report.hasClaims() && child.mayAnswer();
+            hasExcessShare |= report.hasExcessShare() && child.mayAnswer();
             // The answer to a recovery round leaves a released share with the child.
             if (offering
                     && hasOpenOffers(child)
@@ -385,8 +385,7 @@ public final class SupplyBalancer {
                 requestsRound,
                 SlotValues.copyOf(firstEpochSlot, requestedWh),
                 hasClaims,
-                sumChildren(
-                        child -> child.isResponsive() ? child.getSupplyReport().traderCount() : 0));
+                sumChildren(child -> child.mayAnswer() ? child.getSupplyReport().traderCount() : 0));
     }
 
     /** Returns the next round if one is needed and due, and otherwise the present one as committed. Its id is the time of its opening. */

@@ -34,6 +34,11 @@ public final class ShardClock {
     private long realOffsetMillis;
     private long stalledMillis;
 
+    /** The real time after the last jump, and the sum of the jumps that have followed each other within {@link #UNKNOWN_GAP_MILLIS}. */
+    private long jumpEndMillis;
+
+    private long jumpedMillis;
+
     private long quoteVersion;
     private int recoveryEpoch;
 
@@ -43,6 +48,7 @@ public final class ShardClock {
     public void advance(long newTerm, long newMarketMillis, long monotonicMillis) {
         if (newTerm != term) {
             term = newTerm;
+            recordJump(UNKNOWN_GAP_MILLIS);
             realOffsetMillis = realMillis + UNKNOWN_GAP_MILLIS - monotonicMillis;
         }
         long realStepMillis = Math.max(0, monotonicMillis + realOffsetMillis - realMillis);
@@ -55,12 +61,27 @@ public final class ShardClock {
     /** Moves past the clock of a market's previous shard, so that none of that market's stamps lies in the future. */
     public void advancePast(ShardClock source) {
         long jumpMillis = Math.max(0, source.realMillis - realMillis) + UNKNOWN_GAP_MILLIS;
+        recordJump(jumpMillis);
         realMillis += jumpMillis;
         realOffsetMillis += jumpMillis;
         marketMillis = Math.max(marketMillis, source.marketMillis);
         stalledMillis = Math.max(stalledMillis, source.stalledMillis);
         quoteVersion = Math.max(quoteVersion, source.quoteVersion);
         recoveryEpoch = Math.max(recoveryEpoch, source.recoveryEpoch);
+    }
+
+    private void recordJump(long jumpMillis) {
+        jumpedMillis = getRecentJumpMillis() + jumpMillis;
+        jumpEndMillis = realMillis + jumpMillis;
+    }
+
+    public long getMillisSinceJump() {
+        return realMillis - jumpEndMillis;
+    }
+
+    /** Returns how much of the last moments' real time was not measured. It is 0 once peers have had the time to send again. */
+    public long getRecentJumpMillis() {
+        return getMillisSinceJump() < UNKNOWN_GAP_MILLIS ? jumpedMillis : 0;
     }
 
     /** Skips the versions that lost log entries may have issued. The term must be new, so that no quote is valid. */
@@ -149,6 +170,10 @@ public final class ShardClock {
         tickMillis = codec.readOrWriteField(tickMillis);
         if (codec.hasFieldsOf(4)) {
             recoveryEpoch = codec.readOrWriteField(recoveryEpoch);
+        }
+        if (codec.hasFieldsOf(5)) {
+            jumpEndMillis = codec.readOrWriteField(jumpEndMillis);
+            jumpedMillis = codec.readOrWriteField(jumpedMillis);
         }
     }
 }

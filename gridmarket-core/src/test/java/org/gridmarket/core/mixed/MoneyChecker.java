@@ -41,6 +41,9 @@ final class MoneyChecker {
             accounts.totalsByHomeId.merge(order.device.homeId(), total, SlotAccounts.Total::plus);
             if (change.isRebate()) {
                 checkRebate(change, order, slot);
+                if (mayHavePreviousCurve(accounts)) {
+                    accounts.moveRebateToPreviousPeriod(change.amount());
+                }
                 continue;
             }
             accounts.changeCount++;

@@ -1,5 +1,6 @@
 package org.gridmarket.core.mixed;
 
+import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -78,6 +79,13 @@ final class SlotAccounts {
         isPeriodExact = exact;
         areAllPeriodsExact &= exact;
         tranches.forEach(tranche -> publishedPrices.accept(tranche.price()));
+    }
+
+    /** Leaves out of the period a rebate that its feeder has paid before the new curve arrived. */
+    void moveRebateToPreviousPeriod(long amount) {
+        BigInteger zero = BigInteger.ZERO;
+        BigInteger rebate = BigInteger.valueOf(amount);
+        periodStartSettlement = periodStartSettlement.plus(new Money(rebate, zero, rebate, zero, zero, zero, zero));
     }
 
     /** Makes the period inexact if {@code amount} for {@code energyWh} is a price that only the previous curve had. */

@@ -8,6 +8,7 @@ import static org.gridmarket.core.fixture.TestOrder.sell;
 import static org.gridmarket.core.supply.GridAccounts.closeSlots;
 import static org.gridmarket.core.supply.GridAccounts.sumAmounts;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
@@ -201,6 +202,42 @@ class RebateTest {
         assertThat(grid.sumEnergyWh("a")).isEqualTo(3000);
         assertThat(sumAmounts(grid, "a")).isBetween(treeAmount, treeAmount + 5L * HIGH_PRICE);
         grid.finishAudit();
+    }
+
+    /** A move to a shard, or a change of its leader, advances its real time as if every remote link had been silent. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void rebateAcrossAnEdgeSurvivesAChangeOfTheRootsLeader(int tickCount) {
+        grid.getNetwork().setPolicy(message -> List.of(ShardClock.TICK_MILLIS));
+        buyAcrossTheTreesEdge();
+        grid.runTicks(tickCount);
+        grid.getShard("gsp").changeLeader(0);
+        grid.runTicks(40);
+
+        assertThat(sumAmounts(grid, "a")).isCloseTo(4000L * LOW_PRICE + 1000L * HIGH_PRICE, within(5L * HIGH_PRICE));
+    }
+
+    @Test
+    void claimDoesNotTimeOutInAJumpOfRealTime() {
+        buyAcrossTheTreesEdge();
+        for (int index = 0; index < 10; index++) {
+            grid.getShard("left").changeLeader(0);
+            grid.applyInput(grid.getShard("left"), engine -> {});
+        }
+        grid.runTicks(40);
+
+        assertThat(sumAmounts(grid, "a")).isCloseTo(4000L * LOW_PRICE + 1000L * HIGH_PRICE, within(5L * HIGH_PRICE));
+    }
+
+    private void buyAcrossTheTreesEdge() {
+        grid.publishSupply(
+                "gsp",
+                toSlotMillis(0),
+                toSlotMillis(2),
+                new Tranche(LOW_PRICE, 8000),
+                new Tranche(HIGH_PRICE, 400_000));
+        grid.runTicks(40);
+        grid.place("a", buy(5000).withPower(10_000));
     }
 
     @Test

@@ -503,7 +503,7 @@ class TradeValueTest {
                 .isEqualTo(8000);
     }
 
-    /** The tranche at the high price holds the loads from 2,000 to 8,004 Wh. The buyer's shard has paid for those from 1,000 Wh. */
+    /** The tranche at the high price holds the loads from 2,000 to 8,004 Wh. The buyer's shard has paid for those from 1,000 Wh, and a move rounds by 1 Wh. */
     @Test
     void feederThatMovesWithAWideOfferSellsNoTrancheTwice() {
         assertThat(reverseAroundMove(
@@ -513,7 +513,7 @@ class TradeValueTest {
                         new Tranche(LOW_PRICE, 12_000),
                         new Tranche(HIGH_PRICE, 12_008),
                         new Tranche(2 * HIGH_PRICE, 400_000)))
-                .isBetween(6000L, 7000L);
+                .isBetween(6000L, 7001L);
     }
 
     /** The feeder "right" has not received the publication, and "other" on its shard has. */
