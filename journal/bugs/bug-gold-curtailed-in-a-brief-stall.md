@@ -7,4 +7,5 @@
 - **Fix:** `GrantStall` lets a waiting curtailment give up only after its grant has been unreachable for 3 s. Unlike the timeout of 0.3.0, it does not run while every market is reachable.
 - **Tests:** `CurtailmentOrderTest.goldWaitsForAMarketThatIsCutOffBriefly`, whose four cases failed without the fix, and `MixedSimulationTest.briefStallCostsNoGold` with the three seeds.
 - **Cost:** During a longer partition, the part of a derating that only such gold can give takes 3 s longer. One more value in a feeder's state.
-- **Not proved:** That this caused the two recorded cases. Those records have no link states.
+- **A recorded case:** A tester's history with moves had 1 such event in 616 curtailments of silver and gold. A replay showed that the feeder had waited for its pledge, until its shard's clock jumped by 2.1 s and its link was stale.
+  The import of a market makes such a jump. The two earlier records were not replayed.

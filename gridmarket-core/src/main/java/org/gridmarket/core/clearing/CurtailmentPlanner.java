@@ -35,8 +35,7 @@ final class CurtailmentPlanner {
         // A request above zero must not count on a cut that is still to come, because that cut may wait for it.
         boolean cutsFills = children.length > 0 && Apportionment.sum(targets) > limit;
         for (int cutLevelCount = 1;
-                cutLevelCount <= Summary.SERVICE_LEVEL_COUNT
-                        && Arrays.stream(targets).sum() > limit;
+                cutLevelCount <= Summary.SERVICE_LEVEL_COUNT && Arrays.stream(targets).sum() > limit && !mayFitByNetting(row, limit, cutLevelCount - 1);
                 cutLevelCount++) {
             for (int index = 0; index < children.length; index++) {
                 upperBounds[index] = computeCurtailedFloor(children[index], row, cutLevelCount - 1);
@@ -79,6 +78,22 @@ final class CurtailmentPlanner {
                 carriedWatts -= cutWatts;
             }
         }
+    }
+
+    /**
+     * Returns whether a cut of the lowest {@code cutLevelCount} levels is still to be made, and would bring the net flow to {@code limit}. A gross
+     * row's floors do not show that, but the cut may end the opposite pledges, after which the row nets.
+     */
+    boolean mayFitByNetting(int row, long limit, int cutLevelCount) {
+        long netWatts = 0;
+        boolean hasCut = false;
+        for (Child child : children) {
+            long soldWatts = Summary.sumSoldWatts(
+                    Summary.SERVICE_LEVEL_COUNT - cutLevelCount, level -> child.getSummary(row, Summary.SOLD + level));
+            netWatts += child.getSummary(row, Summary.POSITION) - soldWatts;
+            hasCut |= soldWatts > 0 && child.getCommittedWatts(row) > 0 && !child.dependsOnUnreachableMarket(row);
+        }
+        return hasCut && netWatts <= limit;
     }
 
     /** Returns the floor without a request above zero. */

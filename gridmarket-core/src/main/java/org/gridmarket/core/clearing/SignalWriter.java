@@ -275,10 +275,9 @@ final class SignalWriter {
         return allowanceState.mustCurtailAll(row)
                 || (capacityWatts < 0
                         && escrow.getCurtailmentLimit(row) <= capacityWatts
-                        && Math.max(
-                                        curtailmentPlanner.sumLowestFloors(row),
-                                        -allowanceState.getCapacity().getWatts(Horizon.toOppositeRow(row)))
-                                > capacityWatts);
+                        && (-allowanceState.getCapacity().getWatts(Horizon.toOppositeRow(row)) > capacityWatts
+                                || (curtailmentPlanner.sumLowestFloors(row) > capacityWatts
+                                        && !curtailmentPlanner.mayFitByNetting(row, capacityWatts, Summary.SERVICE_LEVEL_COUNT))));
     }
 
     /** Feeders hold back part of their own allowances, but rebalancing would hand that part to siblings to sell. */

@@ -1,5 +1,6 @@
 package org.gridmarket.core.book;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestGrid.MINUTE_MILLIS;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
@@ -215,6 +216,37 @@ class CurtailmentOrderTest {
 
         assertThat(grid.getChangeStatus("left").isPending()).isFalse();
         assertNeverCurtailed(grid, "gold");
+    }
+
+    /** The buys rely on silver sells of other feeders. The new export limit is below the generation, so the sells must then rely on the buys. */
+    @ParameterizedTest
+    @CsvSource({"left, 1", "left, 3", "left, 7", "right, 1", "right, 3", "right, 7", "far-1, 1", "far-1, 7", "far-2, 7"})
+    void goldStaysWhileTheNettingChangesDirection(String feederId, int shardCount) {
+        TestGrid grid = GridBuilder.describeTree(100_000, 100_000, 100_000)
+                .addNode("other", "gsp", 100_000)
+                .addNode("far-1", "other", 100_000)
+                .addNode("far-2", "other", 100_000)
+                .addDevices("far-1", "e")
+                .addDevices("far-2", "f")
+                .addDevices(feederId, "gold")
+                .addSetup(new Operation.SetBaseLoad("gsp", List.of(new BaseLoad(toSlotMillis(1), -7000))))
+                .assignShards(shardCount)
+                .build();
+        grid.setLimits("gsp", 13_000, 100_000);
+        grid.place("c", sell(5000));
+        grid.place("e", sell(8000).withPower(16_000));
+        grid.place("gold", toHalfSlot(sell(1000).withLevel(GOLD), 4000));
+        grid.place("a", buy(8000).withPower(16_000).withLevel(GOLD));
+        grid.place("f", buy(6000).withPower(12_000).withLevel(GOLD));
+        grid.runTicks(40);
+        assertThat(List.of("a", "f", "gold")).map(grid::sumEnergyWh).containsExactly(8000L, 6000L, -1000L);
+
+        grid.setLimits("gsp", 13_000, 5000);
+        grid.runTicks(60);
+
+        assertThat(grid.getChangeStatus("gsp").isPending()).isFalse();
+        assertNeverCurtailed(grid, "gold");
+        assertThat(grid.sumEnergyWh("c") + grid.sumEnergyWh("e")).isNegative();
     }
 
     private static GridBuilder describeFeeder(long exportWatts) {
