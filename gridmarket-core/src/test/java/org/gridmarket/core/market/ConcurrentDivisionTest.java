@@ -29,8 +29,17 @@ class ConcurrentDivisionTest {
     @Test
     @ExpectedFailure("a parent divides freed headroom before it hears of the gold that a lower price admits")
     void goldThatALowerPriceAdmitsPrecedesSilver() {
+        assertLowerPriceAdmitsGold(4);
+    }
+
+    @Test
+    void goldThatALowerPriceAdmitsPrecedesSilverOnOneShard() {
+        assertLowerPriceAdmitsGold(1);
+    }
+
+    private static void assertLowerPriceAdmitsGold(int shardCount) {
         TestGrid grid = GridBuilder.describeTree(100_000, 10_000, 100_000)
-                .assignShards(4)
+                .assignShards(shardCount)
                 .build();
         grid.publishSupply(
                 "gsp", toSlotMillis(0), toSlotMillis(1), new Tranche(1000, 9500), new Tranche(9000, 1_000_000));

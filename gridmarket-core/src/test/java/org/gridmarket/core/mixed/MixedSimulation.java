@@ -507,6 +507,9 @@ final class MixedSimulation {
         Map<Integer, Map<String, Boolean>> isImportBySlotAndOrderId = new HashMap<>();
         for (RecordedEvent event : events) {
             for (RecordedEvent.Change change : event.changes()) {
+                if (change.isRebate()) {
+                    continue;
+                }
                 Boolean wasImport = isImportBySlotAndOrderId
                         .computeIfAbsent(Slots.toSlot(change.startMillis()), slot -> new HashMap<>())
                         .put(event.orderId(), change.watts() > 0);

@@ -245,7 +245,12 @@ class MixedSimulationTest {
 
     @Test
     void checksAllowAnOutageInTheLookaheadAndOneAboveAFormerChild() {
-        assertAllChecksHold(8_602_512, 8_620_359, 8_610_419);
+        assertAllChecksHold(8_602_512, 8_620_359, 8_610_419, 12_101_595);
+    }
+
+    @Test
+    void checksAllowTheLossOfAMinimumPowerAboveTheCapacity() {
+        assertAllChecksHold(12_201_563);
     }
 
     @Test

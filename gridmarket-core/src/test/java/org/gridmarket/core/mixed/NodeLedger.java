@@ -307,7 +307,19 @@ final class NodeLedger {
         return Math.max(
                 formerOutageWatts[Horizon.toRow(slot, direction)],
                 sumHighestBaseWatts(slot, direction, child -> child.hadOutageIn(slot) || child.hadOutageIn(lastSlot))
-                        - sumHighestBaseWatts(slot, direction, child -> false));
+                        - sumHighestBaseWatts(slot, direction, child -> false)
+                        + children.stream()
+                                .mapToLong(child -> child.sumSwitchedOutageWatts(slot, direction, false))
+                                .sum());
+    }
+
+    /** Returns the base flow of the feeders below an outage that a switch may have connected to another parent. */
+    private long sumSwitchedOutageWatts(int slot, Direction direction, boolean isBelowOutage) {
+        return isFeeder() && wasInSwitch && isBelowOutage
+                ? Math.max(0, direction.getSign() * sumBaseWatts(slot))
+                : children.stream()
+                        .mapToLong(child -> child.sumSwitchedOutageWatts(slot, direction, isBelowOutage || hadOutageIn(slot)))
+                        .sum();
     }
 
     private void recordOutageWatts() {

@@ -134,6 +134,11 @@ final class OrderingChecker {
                         Check.CURTAILMENT_SCOPE,
                         curtailedSlot == slot && curtailableOrders.contains(order),
                         () -> order + " was curtailed outside the limit");
+                // No cut of a lower level can save a minimum power above a capacity.
+                if (order.feeder.path.stream()
+                        .anyMatch(node -> order.getMinWatts() > Math.max(0, node.computeLowestCapacityWatts(slot, order.getDirection())))) {
+                    continue;
+                }
                 for (OrderLedger other : curtailableOrders) {
                     if (other.terms.serviceLevel().compareTo(order.terms.serviceLevel()) > 0) {
                         findings.require(
