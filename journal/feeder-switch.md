@@ -65,6 +65,8 @@ The control shard could have removed the child instead, but it learns each paren
 - **Another depth.** The ledger has one rent account for each depth, and a signal names the binding market by depth. The switch is refused.
 - **Netting at the common ancestor.** The switch returns the feeder's pledge, and so curtails fills that only the common ancestor nets against it. Keeping it needs a pledge on both paths that the common ancestor counts once.
   On paper, the new parent would also have to net in that direction, and to reserve the pledge like generation that has not arrived. It was not built, and `OpenSwitchTest` shows it.
+  A second design, also on paper only, lets the pledge travel with the feeder. Each ancestor on one path reserves it, the parent reads the feeder's floor as at least that pledge instead of 0, and the reservation follows the floor up.
+  The transfer shifts a negative allowance, and returns the pledge first in a row that a new ancestor does not net. A mistake there overloads a path, while this bug only curtails too much.
 
 ## Tests
 

@@ -109,11 +109,11 @@ With all of them but the second, seven cases of `tools/evaluate_allocation.py` o
 
 ## What remains
 
-The open cases of level order have expected failures in `MixedSimulationTest` and `ConcurrentDivisionTest`.
+The open case of level order has an expected failure in `ConcurrentDivisionTest`.
 
 | Seeds | Cause | Why it is open |
 |---|---|---|
-| 1,027,529, 1,055,314 | Gold whose limit price refuses the highest rent or the reported price makes no claim, but books from the headroom that was kept for other gold | Its claim would keep headroom that it stops wanting once the price rises |
+| 1,027,529, 1,055,314 | Gold whose limit price refuses the highest rent or the reported price makes no claim, but books from the headroom that was kept for other gold | On one shard the price falls in the same tick, and gold is served. On several, the summary of the cancel precedes the supply round. A claim regardless of the price passed `ConcurrentDivisionTest`, but idled headroom in 12 of seeds 1 to 300, and was undone. Closing the row until the round has ended was not built: under steady cancels it would stay closed |
 | 2,210,281, 2,608,238 | A substation and its parent divide freed headroom at once. Silver books the substation's remainder while the parent recalls that much for another subtree, and gold's minimum no longer fits | [Fixed](bugs/bug-gold-lost-a-recalled-grant.md) |
 | 2,406,618 | A gold minimum needs its feeder's offset and a grant, and silver books the offset first | [Fixed](bugs/bug-gold-minimum-lost-its-offset.md) |
 | 2,609,954 | The deadband of 200 W leaves a gold claim of 160 W unmet, and silver books the rest | [Fixed](bugs/bug-gold-lost-a-recalled-grant.md) |

@@ -146,6 +146,22 @@ The first row's failures of deratings, curtailment order, level order and order 
 | `PROGRESS` | 8,602,093 | [Fixed](bugs/bug-order-waited-for-a-rejected-slot.md) |
 | `CAUSE` | 8,501,524 | A curtailment after outages of feeders names `base_load_below`, although no forecast has changed |
 
+Later failures were all traced. The third column has the features that were added to every seed.
+
+| Check | Seeds | Added features | Finding |
+|---|---|---|---|
+| `FEEDER_CURTAILMENT_ORDER` | 11,100,166, 11,101,107, 11,101,838 | `SELLS,PART_SLOTS,DERATINGS,MEASUREMENTS`, without message faults and recoveries | [Fixed](bugs/bug-gold-curtailed-in-a-brief-stall.md) |
+| `TERMINATION` | 11,201,092 | The same four | [Fixed](bugs/bug-curtailed-order-refilled-for-ever.md) |
+| `REDUCTION` | 11,202,640 | The same four | The check was wrong. A feeder that had left had exported within the last minute, before a buy offset that |
+| `REDUCTION` | 12,101,595 | | The check was wrong. An abandoned switch may have connected a feeder outside its parent's outage |
+| `CURTAILMENT_ORDER` | 12,201,563 | | The check was wrong, as in 2,503,262. It now skips an order whose minimum power exceeds a capacity. `FEEDER_CURTAILMENT_ORDER` still covers those orders |
+| `TERMINATION` | 12,301,628 | | Opposite trades advanced by 15 W, which the check counts apart. It took a rebate for the undoing of a trade |
+
+Seeds 8,605,898 and 8,501,524, and the ten untraced seeds of order, progress and termination on `4b49c89b`, pass on `5d8eab6e`. Later rules change their inputs' effects, so that proves no fix.
+
+With the fixes of these seeds, `CellBenchmark 100000 3 SEED warm:3000:20 warm:1333:20 peak:1333:40` had the same events. Side by side on a busy machine, its last phase took 36.8 and 27.8 ms/s before, and 36.4 and 26.9 after,
+on seeds 21 and 22. Messages grew by 1.4%.
+
 ## Sustained load
 
 The seeds send a few commands a second, so they miss a scheduler that starves. `SustainedLoadTest` amends orders without a pause, and moves the demand between

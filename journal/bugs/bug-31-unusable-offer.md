@@ -31,7 +31,7 @@
 - **Cost:** Up to three listings of a row whose match does not lock.
 - **Open:** An order whose minimum power exceeds the opposite headroom trades no relief through a parent. The sellers fill first, and a partition can
   delay the purchase for the whole slot, so the sale alone must fit. Above the sum of both limits, either side alone would break one, and two feeders cannot fill
-  atomically. `buyerAboveBothLimitsGetsRelief` is an expected failure. A round also does not add free headroom to relief to reach a buyer's minimum.
+  atomically. `ReliefHeadroomTest.fixedPowersAboveBothLimitsTradeOnOneShard` is an expected failure. A round also does not add free headroom to relief to reach a buyer's minimum.
   Between shards no fix exists: one side commits first, and a partition at that instant leaves its flow alone above a limit.
   Within one shard a fix is possible, and was not built. A round would have to grant beyond the limit and rely on its later steps, or a second matching
   procedure would have to bypass the rounds, as `JointReduction` does. A mistake in either overloads the network, while this bug only leaves two orders queued.

@@ -35,7 +35,9 @@ final class CurtailmentPlanner {
         // A request above zero must not count on a cut that is still to come, because that cut may wait for it.
         boolean cutsFills = children.length > 0 && Apportionment.sum(targets) > limit;
         for (int cutLevelCount = 1;
-                cutLevelCount <= Summary.SERVICE_LEVEL_COUNT && Arrays.stream(targets).sum() > limit && !mayFitByNetting(row, limit, cutLevelCount - 1);
+                cutLevelCount <= Summary.SERVICE_LEVEL_COUNT
+                        && Arrays.stream(targets).sum() > limit
+                        && !mayFitByNetting(row, limit, cutLevelCount - 1);
                 cutLevelCount++) {
             for (int index = 0; index < children.length; index++) {
                 upperBounds[index] = computeCurtailedFloor(children[index], row, cutLevelCount - 1);

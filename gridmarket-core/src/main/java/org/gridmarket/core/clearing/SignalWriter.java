@@ -277,7 +277,8 @@ final class SignalWriter {
                         && escrow.getCurtailmentLimit(row) <= capacityWatts
                         && (-allowanceState.getCapacity().getWatts(Horizon.toOppositeRow(row)) > capacityWatts
                                 || (curtailmentPlanner.sumLowestFloors(row) > capacityWatts
-                                        && !curtailmentPlanner.mayFitByNetting(row, capacityWatts, Summary.SERVICE_LEVEL_COUNT))));
+                                        && !curtailmentPlanner.mayFitByNetting(
+                                                row, capacityWatts, Summary.SERVICE_LEVEL_COUNT))));
     }
 
     /** Feeders hold back part of their own allowances, but rebalancing would hand that part to siblings to sell. */

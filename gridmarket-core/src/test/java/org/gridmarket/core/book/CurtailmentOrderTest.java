@@ -1,6 +1,5 @@
 package org.gridmarket.core.book;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestGrid.MINUTE_MILLIS;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
@@ -20,6 +19,7 @@ import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.order.EventType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The order of levels on one feeder, where the cut of a whole-slot fill needs opposite headroom. */
@@ -220,7 +220,8 @@ class CurtailmentOrderTest {
 
     /** The buys rely on silver sells of other feeders. The new export limit is below the generation, so the sells must then rely on the buys. */
     @ParameterizedTest
-    @CsvSource({"left, 1", "left, 3", "left, 7", "right, 1", "right, 3", "right, 7", "far-1, 1", "far-1, 7", "far-2, 7"})
+    @CsvSource({"left, 1", "left, 3", "left, 7", "right, 1", "right, 3", "right, 7", "far-1, 1", "far-1, 7", "far-2, 7"
+    })
     void goldStaysWhileTheNettingChangesDirection(String feederId, int shardCount) {
         TestGrid grid = GridBuilder.describeTree(100_000, 100_000, 100_000)
                 .addNode("other", "gsp", 100_000)

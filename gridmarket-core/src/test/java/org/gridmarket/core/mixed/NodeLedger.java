@@ -318,7 +318,8 @@ final class NodeLedger {
         return isFeeder() && wasInSwitch && isBelowOutage
                 ? Math.max(0, direction.getSign() * sumBaseWatts(slot))
                 : children.stream()
-                        .mapToLong(child -> child.sumSwitchedOutageWatts(slot, direction, isBelowOutage || hadOutageIn(slot)))
+                        .mapToLong(child ->
+                                child.sumSwitchedOutageWatts(slot, direction, isBelowOutage || hadOutageIn(slot)))
                         .sum();
     }
 

@@ -136,7 +136,8 @@ final class OrderingChecker {
                         () -> order + " was curtailed outside the limit");
                 // No cut of a lower level can save a minimum power above a capacity.
                 if (order.feeder.path.stream()
-                        .anyMatch(node -> order.getMinWatts() > Math.max(0, node.computeLowestCapacityWatts(slot, order.getDirection())))) {
+                        .anyMatch(node -> order.getMinWatts()
+                                > Math.max(0, node.computeLowestCapacityWatts(slot, order.getDirection())))) {
                     continue;
                 }
                 for (OrderLedger other : curtailableOrders) {
