@@ -7,7 +7,7 @@
 | `bench`, a later charge | Any charge on an order that was withdrawn while queued, up to its power at £1,000/MWh | Only up to the `maxLaterCharge` of its decision, which is 0 without a commitment. Live orders are checked too |
 | `bench`, a rebate | Any on a live order. On an ended one, enough to take its delivered energy to −£1,000/MWh | None below the benchmark's range of supply prices, unless the order has had such a price for relief |
 | `SupplyCostPropertiesTest` | A fall of the surplus by 10 Wh of the price range in each epoch | None, as first written. It passes 300 seeds |
-| `FaultCheckCommandTest` | A run without an `INVOICE` assertion | A further run closes a slot every 5 s, and requires them |
+| `FaultCheckCommandTest` | A run without an `INVOICE` assertion | A further run closes a slot every 10 s, and requires them |
 
 **Test.** The four new cases of charges and rebates in `OrderAuditTest` fail with the former audit.
 

@@ -36,7 +36,7 @@ class FaultCheckCommandTest {
         assertThat(output.toString()).contains("FAIL  REPLAY");
     }
 
-    /** A slot lasts 5 s, so even a short run closes some. */
+    /** A slot lasts 10 s, so even a short run closes some. */
     @Test
     @EnabledOnOs(OS.LINUX)
     void checksTheInvoicesOfTheClosedSlots() {
@@ -48,9 +48,9 @@ class FaultCheckCommandTest {
                         "--kinds",
                         "power_loss",
                         "--rate",
-                        "100",
+                        "200",
                         "--clock-speed",
-                        "360"))
+                        "180"))
                 .as(output::toString)
                 .isZero();
         assertThat(output.toString()).contains("ok    INVOICE");
