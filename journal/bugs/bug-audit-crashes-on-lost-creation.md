@@ -4,4 +4,4 @@
 - **Showed:** a feeder was added and then moved while the survivor was down. After the recovery, `audit` ended with an `IllegalStateException` instead of a report.
 - **Cause:** the audit of flows knew a market only from the operation that created it.
 - **Fix:** an arrival's path adds the market too. Its own limits stay unchecked, since no log has them.
-- **Test:** `LostMoveEventsTest.tradeOfAMarketWhoseCreationWasLostIsReportedAndReplayed` failed without the fix.
+- **Test:** `LostMoveEventsTest.tradeOfAMarketWhoseCreationWasLostIsStreamedAuditedAndReplayed`, in an earlier form, failed without the fix.

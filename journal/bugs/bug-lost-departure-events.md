@@ -14,13 +14,11 @@
 - **Tests:** `LostMoveEventsTest.tradeThatWasLostWithADepartureIsStreamedAndAudited`, whose predecessor was an expected failure. Its check of the order depends on a race, so a pass proves less than a failure.
 - **Cost:** the recovery waits for one scan of the copies on each holder. Such a recovery uses two of a shard's epoch numbers, so at least 127 remain possible instead of 255.
 
-## Open
+## Remaining cases
 
-These cases are still reported, with 410 and by `audit`, and are settled and replayed from the copies.
+[A later fix](bug-lost-creation-and-long-stays.md) covers a lost creation, and any number of events. These cases are still reported, with 410 and by `audit`.
 
 | Case | Obstacle |
 |---|---|
-| The market was also created in the lost entries (`tradeOfAMarketWhoseCreationWasLostIsStreamed` is the expected failure) | No log has its creation or its limits, so `audit` could not check the events. They are not fetched |
-| It arrived by a move of an earlier release | That move stored no position to wait for |
-| Over 12 MiB of events | One entry holds the plan. Further entries would have to precede the first one that executes an input |
+| The market arrived by a move of an earlier release | That move stored no position to wait for |
 | The copies have expired | Nothing has them |

@@ -97,9 +97,13 @@ public final class EntryApplier {
             }
             boolean startsRecovery = RecoveryEpochs.getEpoch(term) > recoveryEpoch;
             if (startsRecovery) {
-                recoveryEpoch = RecoveryEpochs.getEpoch(term);
                 // The epoch must also cover the events of the slots that advanceClock closes.
-                output.startEpoch(entry.getRecoveryPlan());
+                handoff.setRecoveredRecords(
+                        output.appendLostRecords(entry.getRecoveryPlan(), handoff.getRecoveredRecords()));
+                if (entry.getRecoveryPlan().getIsPartial()) {
+                    return applyInputs(index, LogEntry.getDefaultInstance());
+                }
+                recoveryEpoch = RecoveryEpochs.getEpoch(term);
                 handoff.applyRecoveryPlan(entry.getRecoveryPlan(), recoveryEpoch);
             }
 

@@ -1,5 +1,7 @@
 package org.gridmarket.shard;
 
+import org.gridmarket.protocol.control.EventRange;
+import org.gridmarket.protocol.v1.log.RecoveredRecords;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -66,18 +68,30 @@ final class OutputCollector implements ShardOutput, HandoffOutput {
         return epochs;
     }
 
-    /** Appends the lost records of {@code plan}, and starts the epoch of the later ones. */
-    void startEpoch(RecoveryPlan plan) {
-        if (plan.getLostRecordsCount() > 0) {
+    /** Appends those lost records of {@code plan} that {@code recovered} lacks, and returns it with them. A whole plan starts the epoch of the later records. */
+    RecoveredRecords appendLostRecords(RecoveryPlan plan, RecoveredRecords recovered) {
+        RecoveredRecords.Builder result = recovered.toBuilder().setEpochId(plan.getEpochId());
+        if (plan.getLostRecordsCount() > 0 && recovered.getEpochId() != plan.getEpochId()) {
             epochs = epochs.startUnshiftedEpoch(records.getEndPosition(), plan.getEpochId());
         }
         for (LostRecords lost : plan.getLostRecordsList()) {
-            if (lost.hasArrival()) {
+            long moveId = lost.getArrival().getMove().getId();
+            EventRange range = lost.getEvents();
+            long knownCount = result.getEventCountsOrDefault(range.getMarketId(), 0);
+            if (lost.hasEvents()) {
+                range.getEventsList().stream()
+                        .skip(Math.max(0, knownCount - range.getFromCount()))
+                        .forEach(this::appendRecoveredEvent);
+                result.putEventCounts(range.getMarketId(), Math.max(knownCount, range.getToCount()));
+            } else if (!recovered.hasLastArrivalMoveId() || moveId > recovered.getLastArrivalMoveId()) {
                 onMove(lost.getArrival());
+                result.setLastArrivalMoveId(moveId);
             }
-            lost.getEvents().getEventsList().forEach(this::appendRecoveredEvent);
         }
-        epochs = epochs.startEpoch(records.getEndPosition(), plan.getEpochId());
+        if (!plan.getIsPartial()) {
+            epochs = epochs.startEpoch(records.getEndPosition(), plan.getEpochId());
+        }
+        return result.build();
     }
 
     private void appendRecoveredEvent(ByteString encoding) {

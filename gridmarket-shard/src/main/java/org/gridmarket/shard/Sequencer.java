@@ -117,7 +117,7 @@ final class Sequencer {
             return DiskState.DISK_OK;
         }
 
-        default @Nullable RecoveryPlan findRecoveryPlan() {
+        default @Nullable RecoveryPlan takeRecoveryPlan() {
             return null;
         }
 
@@ -428,17 +428,21 @@ final class Sequencer {
                 .setMemoryState(environment.getMemoryState())
                 .addAllMemoryFullOwners(environment.listMemoryFullOwners())
                 .setMarketMillis(marketMillis)
-                .setMonotonicMillis(toStampMillis(nowNanos))
-                .addAllMessageBatches(messages.takeBatches(getMessageByteLimit()));
+                .setMonotonicMillis(toStampMillis(nowNanos));
+        RecoveryPlan recoveryPlan = environment.takeRecoveryPlan();
+        if (recoveryPlan != null) {
+            entry.setRecoveryPlan(recoveryPlan);
+            if (recoveryPlan.getIsPartial()) {
+                return new Proposal(this, entry.build(), List.of(), List.of());
+            }
+        }
+        entry.addAllMessageBatches(messages.takeBatches(getMessageByteLimit()));
         firstStampMillis = Math.min(firstStampMillis, entry.getMonotonicMillis());
         if (hasTick) {
             entry.setTick(true);
             nextTickNanos = nowNanos + policy.getTickIntervalNanos();
         }
-        RecoveryPlan recoveryPlan = environment.findRecoveryPlan();
-        if (recoveryPlan != null) {
-            entry.setRecoveryPlan(recoveryPlan);
-        }
+        
         if (unloggedHash != null) {
             entry.setStateHash(unloggedHash);
             unloggedHash = null;

@@ -305,8 +305,12 @@ public final class ShardLeader {
         }
 
         @Override
-        public @Nullable RecoveryPlan findRecoveryPlan() {
-            return isRecoveryPending() ? recoveryPlan : null;
+        public @Nullable RecoveryPlan takeRecoveryPlan() {
+            RecoveryPlan plan = isRecoveryPending() ? recoveryPlan : null;
+            if (plan != null && plan.getIsPartial()) {
+                recoveryPlan = null;
+            }
+            return plan;
         }
 
         @Override

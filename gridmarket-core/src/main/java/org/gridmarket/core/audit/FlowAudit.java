@@ -34,6 +34,7 @@ public final class FlowAudit {
     private final List<SlotFlow> uncheckedFlows = new ArrayList<>();
     private long slotMillis = MarketParameters.DEFAULTS.getSlotMillis();
     private long closedBeforeMillis;
+private long checkedFromMillis;
 
     private static final class Node {
         final String id;
@@ -131,6 +132,11 @@ public final class FlowAudit {
         }
     }
 
+    /** Exempts the earlier instants from {@link #checkCommit} and {@link #closeSlots}. */
+    public void setCheckedFromMillis(long marketMillis) {
+        checkedFromMillis = marketMillis;
+    }
+
     /** Adds the nodes from a root down to a feeder, for a caller that lacks their operations. */
     public void addNodes(List<String> pathIds) {
         addPath(pathIds);
@@ -212,7 +218,7 @@ public final class FlowAudit {
     }
 
     /** A curtailment starts on the next whole second. */
-    private static long toCurtailmentStartMillis(long marketMillis) {
+    public static long toCurtailmentStartMillis(long marketMillis) {
         return (marketMillis / MILLIS_PER_SECOND + 1) * MILLIS_PER_SECOND;
     }
 
@@ -270,6 +276,7 @@ public final class FlowAudit {
         for (SlotFlow flow : uncheckedFlows) {
             flow.unchecked = false;
             long instantMillis = flow.startMillis + slotMillis - 1;
+if (instantMillis < checkedFromMillis) { continue; }
             checkInstant(
                     flow.node,
                     instantMillis,
@@ -290,12 +297,12 @@ public final class FlowAudit {
         closedBeforeMillis = beforeMillis;
         for (Node node : nodesById.values()) {
             for (long slotStartMillis : node.flowsBySlot.keySet().toLongArray()) {
-                if (slotStartMillis < beforeMillis) {
+                if (slotStartMillis + slotMillis <= Math.min(beforeMillis, checkedFromMillis)) {
+                    node.flowsBySlot.remove(slotStartMillis);
+                } else if (slotStartMillis < beforeMillis) {
                     checkSlot(
                             node.flowsBySlot.remove(slotStartMillis),
-                            node.capacity,
-                            0,
-                            Long.MAX_VALUE,
+                            node.capacity, checkedFromMillis, Long.MAX_VALUE,
                             "in the final schedule");
                 }
             }

@@ -1,5 +1,6 @@
 package org.gridmarket.core.audit;
 
+import org.gridmarket.core.InputBounds;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -41,8 +42,10 @@ final class NodeCapacity implements FlowLimits {
     /** The time at which this node or a descendant last changed its parent. */
     private long switchedMillis;
 
-    private long importLimitWatts;
-    private long exportLimitWatts;
+    /** The ratings of a node whose creation a forced recovery has lost are unknown. */
+    private long importLimitWatts = InputBounds.MAX_NODE_WATTS;
+
+    private long exportLimitWatts = InputBounds.MAX_NODE_WATTS;
 
     /** The part of the node's measured reduction that it has claimed to fit. */
     private MeasuredReduction reduction = new MeasuredReduction("", 0, 0, 0, 0, true);

@@ -1,5 +1,7 @@
 package org.gridmarket.server.maintenance;
 
+import java.util.Comparator;
+import java.util.Optional;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
@@ -24,8 +26,8 @@ import org.slf4j.LoggerFactory;
  * events and records their number, so they are counted backward from the last move. Expired events then do not matter.
  */
 final class EventRangeReader {
-    /** Leaves room in a log entry for its other inputs. */
-    static final int MAX_PLAN_BYTES = 12 << 20;
+    /** Leaves room in a log entry for the ledger rows of a plan, and for its other inputs. */
+    static final int MAX_EVENT_BYTES = 4 << 20;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(EventRangeReader.class);
 
@@ -39,7 +41,7 @@ final class EventRangeReader {
     private final ShardState state;
     private final HistoryReader reader;
     private final ListMultimap<String, Search> searchesByMarketId = ArrayListMultimap.create();
-    private final List<EventRange> results = new ArrayList<>();
+    private final List<Search> finishedSearches = new ArrayList<>();
     private long resultBytes;
 
     private EventRangeReader(ShardState state, HistoryReader reader) {
@@ -47,7 +49,7 @@ final class EventRangeReader {
         this.reader = reader;
     }
 
-    /** Omits a range of which an event has expired, and those beyond {@link #MAX_PLAN_BYTES}. */
+    /** Omits a range of which an event has expired. The others get their events in the order of {@code ranges}, up to {@link #MAX_EVENT_BYTES} in all. */
     static List<EventRange> readRanges(ShardState state, List<EventRange> ranges) {
         try (HistoryReader reader = HistoryReader.createSequential(state.getHistory())) {
             return new EventRangeReader(state, reader).scanHistory(ranges);
@@ -78,6 +80,11 @@ final class EventRangeReader {
             }
             position = nextPosition;
         }
+        finishedSearches.sort(Comparator.comparingInt(search -> ranges.indexOf(search.range())));
+        List<EventRange> results = new ArrayList<>();
+        for (Search search : finishedSearches) {
+            readEvents(search).ifPresent(results::add);
+        }
         return results;
     }
 
@@ -98,36 +105,34 @@ final class EventRangeReader {
         }
     }
 
-    private void finishSearches(MarketMove move) throws IOException {
+    private void finishSearches(MarketMove move) {
         for (String marketId : move.getMarketIdsList()) {
             if (searchesByMarketId.get(marketId).stream()
                     .anyMatch(search -> search.lastDeparture().getMoveId() == move.getId())) {
-                for (Search search : searchesByMarketId.removeAll(marketId)) {
-                    addResult(search);
-                }
+                finishedSearches.addAll(searchesByMarketId.removeAll(marketId));
             }
         }
     }
 
-    private void addResult(Search search) throws IOException {
+    private Optional<EventRange> readEvents(Search search) throws IOException {
         if (search.positions().size() < search.countRequiredEvents()) {
-            return;
+            return Optional.empty();
         }
         EventRange.Builder range = search.range().toBuilder();
         long expiredBeforeMillis = state.readExpiredBeforeMillis();
         long totalBytes = resultBytes;
-        for (long count = range.getFromCount(); count < range.getToCount(); count++) {
+        for (long count = range.getFromCount(); count < range.getToCount() && totalBytes < MAX_EVENT_BYTES; count++) {
             reader.seek(search.positions().dequeueLong());
             DecodedEvent event =
                     DecodedEvent.decode(reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength());
-            totalBytes += reader.getPayloadLength();
-            if (totalBytes > MAX_PLAN_BYTES || event.getTimeMillis() < expiredBeforeMillis) {
-                return;
+            if (event.getTimeMillis() < expiredBeforeMillis) {
+                return Optional.empty();
             }
+            totalBytes += reader.getPayloadLength();
             range.addEvents(
                     ByteString.copyFrom(reader.getArray(), reader.getPayloadOffset(), reader.getPayloadLength()));
         }
         resultBytes = totalBytes;
-        results.add(range.build());
+        return Optional.of(range.build());
     }
 }

@@ -1,5 +1,6 @@
 package org.gridmarket.server.maintenance;
 
+import org.gridmarket.protocol.v1.log.RecoveredRecords;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
@@ -35,42 +36,60 @@ final class LostEventCollector {
 
     private LostEventCollector() {}
 
-    /** Returns {@code plan} with the lost arrivals, and with the lost events that fit in it. */
+    /** Returns {@code plan} with the lost records that the shard lacks, or a partial plan with the first ones if they exceed one entry. */
     static RecoveryPlan addLostRecords(
             RecoveryPlan plan, ShardState state, MarketInventory inventory, LeaderSender sender)
             throws InterruptedException, ExecutionException {
         List<Step> steps = state.query(view -> listSteps(plan, view));
         Map<EventRange, EventRange> rangesByRequest = fetchRanges(steps, inventory, sender);
 
-        RecoveryPlan.Builder result = plan.toBuilder();
-        long planBytes = plan.getSerializedSize();
+        List<LostRecords> records = new ArrayList<>();
+        long byteCount = 0;
         // Later events of these markets would follow a gap.
         Set<String> incompleteMarketIds = new HashSet<>();
         for (Step step : steps) {
             EventRange request = step.records().getEvents();
-            EventRange range = rangesByRequest.get(request);
             if (step.records().hasArrival()) {
-                result.addLostRecords(step.records());
-            } else if (range != null
-                    && !incompleteMarketIds.contains(request.getMarketId())
-                    && planBytes + range.getSerializedSize() <= EventRangeReader.MAX_PLAN_BYTES
-                    && (!step.continuesCopy() || state.query(view -> continuesSequences(range, view)))) {
-                planBytes += range.getSerializedSize();
-                result.addLostRecordsBuilder().setEvents(range);
-            } else {
+                records.add(step.records());
+                continue;
+            }
+            if (incompleteMarketIds.contains(request.getMarketId())) {
+                continue;
+            }
+            EventRange range = rangesByRequest.get(request);
+            if (range != null && range.getEventsCount() == 0 && byteCount == 0) {
+                // The holder's response was full of the events of incomplete markets.
+                range = fetchRanges(List.of(step), inventory, sender).get(request);
+            }
+            if (range == null || (step.continuesCopy() && !continuesSequences(range, state))) {
                 incompleteMarketIds.add(request.getMarketId());
+            } else {
+                EventRange.Builder part = request.toBuilder();
+                while (byteCount < EventRangeReader.MAX_EVENT_BYTES && part.getEventsCount() < range.getEventsCount()) {
+                    ByteString event = range.getEvents(part.getEventsCount());
+                    part.addEvents(event);
+                    byteCount += event.size();
+                }
+                part.setToCount(part.getFromCount() + part.getEventsCount());
+                if (part.getEventsCount() > 0) {
+                    records.add(LostRecords.newBuilder().setEvents(part).build());
+                }
+                if (part.getToCount() < request.getToCount()) {
+                    return RecoveryPlan.newBuilder().setIsPartial(true).addAllLostRecords(records).build();
+                }
             }
         }
-        return result.build();
+        return plan.toBuilder().addAllLostRecords(records).build();
     }
 
-    /** Omits a stay that began in the lost entries without a known arrival, because nothing would order its events. */
+    /** Omits the events that the shard has recovered, and a stay that began in the lost entries without a known arrival, because nothing would order its events. */
     private static List<Step> listSteps(RecoveryPlan plan, ShardView view) {
         Map<String, Long> arrivalIdsByMarketId = view.handoff().listCopies().stream()
                 .filter(copy -> !copy.getRetained())
                 .collect(Collectors.toMap(MarketCopy::getMarketId, MarketCopy::getMoveId));
-        List<Step> steps = new ArrayList<>();
-        for (LostStay stay : plan.getLostStaysList()) {
+        RecoveredRecords recovered = view.handoff().getRecoveredRecords();
+List<Step> steps = new ArrayList<>();
+for (LostStay stay : plan.getLostStaysList()) {
             String marketId = stay.getMarketId();
             boolean continuesCopy = arrivalIdsByMarketId.getOrDefault(marketId, -1L) == stay.getArrivalMoveId();
             if (!continuesCopy && !stay.hasArrivalRecord()) {
@@ -78,21 +97,23 @@ final class LostEventCollector {
             }
             MoveRecord arrival = parseRecord(stay.getArrivalRecord());
             if (!continuesCopy
-                    && arrival.getMove().getSourceShardId() != arrival.getMove().getDestinationShardId()) {
+                    && (stay.getArrivalMoveId() == 0 || arrival.getMove().getSourceShardId() != arrival.getMove().getDestinationShardId())) {
                 steps.add(new Step(
                         stay.getArrivalMoveId(),
                         LostRecords.newBuilder().setArrival(arrival).build(),
                         false));
             }
+            long knownCount = continuesCopy
+                    ? view.queries().countEvents(marketId)
+                    : stay.getArrivalEventCount();
             EventRange.Builder range = EventRange.newBuilder()
                     .setMarketId(marketId)
-                    .setFromCount(continuesCopy ? view.queries().countEvents(marketId) : stay.getArrivalEventCount())
+                    .setFromCount(Math.max(knownCount, recovered.getEventCountsOrDefault(marketId, 0)))
                     .setToCount(stay.getDepartureEventCount());
             if (range.getFromCount() < range.getToCount()) {
                 steps.add(new Step(
                         stay.getDepartureMoveId(),
-                        LostRecords.newBuilder().setEvents(range).build(),
-                        continuesCopy));
+                        LostRecords.newBuilder().setEvents(range).build(), continuesCopy && range.getFromCount() == knownCount));
             }
         }
         steps.sort(Comparator.comparingLong(Step::moveId));
@@ -132,12 +153,12 @@ final class LostEventCollector {
     }
 
     /** Returns false if the survivor has executed entries that its peers never committed, and so has other events. */
-    private static boolean continuesSequences(EventRange range, ShardView view) {
+    private static boolean continuesSequences(EventRange range, ShardState state) {
         Map<String, Long> lastSequencesByDeviceId = new HashMap<>();
         for (ByteString encoding : range.getEventsList()) {
             DecodedEvent event = DecodedEvent.decode(encoding.toByteArray(), 0, encoding.size());
             long lastSequence = lastSequencesByDeviceId.computeIfAbsent(event.getDeviceId(), deviceId -> {
-                DeviceDetail device = view.queries().findDeviceWithoutOrders(deviceId);
+                DeviceDetail device = state.query(view -> view.queries().findDeviceWithoutOrders(deviceId));
                 return device == null ? 0 : device.lastEventSequence();
             });
             if (event.getSequence() != lastSequence + 1) {

@@ -1,5 +1,6 @@
 package org.gridmarket.server.launcher;
 
+import com.google.common.collect.Iterables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gridmarket.shard.ShardCluster.awaitCondition;
@@ -31,19 +32,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Checks the stream of all events after the loss of a move. */
 class LostMoveEventsTest extends LostMoveFixture {
     @Test
-    void tradeOfAMarketWhoseCreationWasLostIsReportedAndReplayed() throws Exception {
-        String feederId = loseCreationTradeAndDeparture();
-
+    void tradeOfAMarketWhoseCreationWasLostIsStreamedAuditedAndReplayed() throws Exception {
+        loseCreationTradeAndDeparture();
         cluster.awaitHealthy();
-        assertThatThrownBy(() -> client.subscribeEvents(EventSelection.FROM_START, (shardId, event) -> {})
-                        .getCompletion()
-                        .get())
-                .hasMessageContaining("a forced recovery lost events of markets [" + feederId + "]");
+
+        assertThat(streamUntilOrder("missed")).isNotEmpty();
         cluster.close();
-        assertThat(Audit.checkCluster(directory).violations().listExamples())
-                .anyMatch(example -> example.contains("a forced recovery lost"));
+        assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();
         Replay.Summary replay = Replay.writeResults(directory, directory.resolve("replayed"));
-        assertThat(replay.incompleteMarketIds()).containsExactly(feederId);
+        assertThat(replay.incompleteMarketIds()).isEmpty();
         assertThat(Files.readAllLines(directory.resolve("replayed/fills.csv")))
                 .filteredOn(line -> line.contains(",missed,"))
                 .isNotEmpty()
@@ -52,7 +49,7 @@ class LostMoveEventsTest extends LostMoveFixture {
 
     /** The first shard has the market when the survivor stops. It trades on each shard. */
     @ParameterizedTest
-    @CsvSource({"1, 4, 5000", "1, 4 2, 0", "1, 3 4, 0", "6, 1 4, 0", "1, 4 1 2, 0"})
+    @CsvSource({"1, 4, 150000", "1, 4 2, 0", "1, 3 4, 0", "6, 1 4, 0", "1, 4 1 2, 0"})
     void tradeThatWasLostWithADepartureIsStreamedAndAudited(int firstShardId, String laterShardIds, int amendmentCount)
             throws Exception {
         moveMarkets(List.of(FEEDER_ID), firstShardId);
@@ -79,16 +76,7 @@ class LostMoveEventsTest extends LostMoveFixture {
         assertThat(Audit.checkCluster(directory).violations().listExamples()).isEmpty();
     }
 
-    @Test
-    @ExpectedFailure("The stream of all events lacks the trades of a market whose creation and departure were lost")
-    void tradeOfAMarketWhoseCreationWasLostIsStreamed() throws Exception {
-        loseCreationTradeAndDeparture();
-
-        assertThat(streamUntilOrder("missed")).isNotEmpty();
-    }
-
-    /** Returns the id of the feeder. */
-    private String loseCreationTradeAndDeparture() throws Exception {
+    private void loseCreationTradeAndDeparture() throws Exception {
         moveMarkets(List.of("north"), 1);
         stopSurvivor();
         AddFeederRequest.Builder feeder =
@@ -118,17 +106,19 @@ class LostMoveEventsTest extends LostMoveFixture {
         moveMarkets(List.of(feeder.getId()), 4);
         recoverCell();
         awaitRepair();
-        return feeder.getId();
+        
     }
 
     private void amendOrder(String orderId, int count) {
         DeviceDetail device = client.getQueries().getDevice("ev-1").join();
         OrderTerms terms = device.orders().get(0).terms();
-        LongStream.range(0, count)
-                .mapToObj(index -> client.submit(new Command(
+        for (List<Long> batch : Iterables.partition(LongStream.range(0, count).boxed().toList(), 5000)) {
+            batch.stream()
+                .map(index -> client.submit(new Command(
                         "ev-1", device.nextSequence() + index, Action.AMEND, orderId, terms, Command.NO_QUOTE)))
                 .toList()
                 .forEach(result -> TestClusters.assertDecided(result.join()));
+        }
     }
 
     /** Returns the stream of all events up to the first one of {@code orderId}, or up to its failure. */

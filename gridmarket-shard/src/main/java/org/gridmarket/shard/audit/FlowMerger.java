@@ -1,5 +1,6 @@
 package org.gridmarket.shard.audit;
 
+import java.util.function.ToLongFunction;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -26,7 +27,7 @@ final class FlowMerger {
     private static final int QUEUED_STEPS_PER_SHARD = 32;
     private static final FlowStep END = new FlowStep();
 
-    /** The time that markets get, after a recovery, to curtail the fills whose headroom is gone. */
+    /** The longest time after a recovery in which messages may come from lost entries. */
     private static final long RECONCILIATION_MILLIS = 60_000;
 
     private final Violations violations;
@@ -45,7 +46,9 @@ final class FlowMerger {
         private FlowStep nextStep = END;
         private long mergedIndex;
         private volatile long logStartMillis;
-        private volatile long reconciledMillis;
+        private boolean isReconciled;
+private volatile long recoveryMillis;
+private volatile long reconciledMillis;
         private volatile boolean backup;
 
         private Input(int shardId) {
@@ -59,7 +62,8 @@ final class FlowMerger {
 
         /** Declares, before the first step, the market time at which the shard last lost committed entries, or 0. */
         void setRecoveryMillis(long marketMillis) {
-            reconciledMillis = marketMillis == 0 ? 0 : marketMillis + RECONCILIATION_MILLIS;
+            recoveryMillis = marketMillis;
+reconciledMillis = marketMillis == 0 ? 0 : marketMillis + RECONCILIATION_MILLIS;
         }
 
         /** Declares, before the first step, whether the log is a backup's, which may end while other shards go on. */
@@ -97,22 +101,25 @@ final class FlowMerger {
         return inputsByShardId.values().stream().anyMatch(input -> input.backup);
     }
 
-    /** Consumes every input to its end. Returns the market time from which all logs are retained, or 0 if all are whole. */
+    /**
+     * Consumes every input to its end. After a recovery, the limits are checked from the second in which every market has reconciled.
+     *
+     * @return the market time from which all logs are retained and every recovery should have ended, or 0 if all logs are whole
+     */
     long mergeAll() {
         inputsByShardId.values().forEach(this::takeNextStep);
-        long logStartMillis = inputsByShardId.values().stream()
-                .mapToLong(input -> Math.max(input.logStartMillis, input.reconciledMillis))
-                .max()
-                .orElse(0);
-        long fromMillis =
-                (logStartMillis + BaseLoad.PERIOD_MILLIS - 1) / BaseLoad.PERIOD_MILLIS * BaseLoad.PERIOD_MILLIS;
+        long fromMillis = roundUpToPeriod(findLatestMillis(input -> input.logStartMillis));
+        long recoveryMillis = findLatestMillis(input -> input.recoveryMillis);
+        long reconciledMillis = roundUpToPeriod(findLatestMillis(input -> input.reconciledMillis));
+        long checkedFromMillis = reconciledMillis;
+        flows.setCheckedFromMillis(checkedFromMillis);
         long latestMillis = 0;
         while (!inputsByTime.isEmpty() && !hasPassedBackup()) {
             flows.closeSlots(inputsByTime.first().nextStep.marketMillis);
             Input input = removeNextInput();
             FlowStep step = input.nextStep;
             step.applyTo(moves, input.shardId);
-            step.applyTo(flows, fromMillis);
+            step.applyTo(flows, fromMillis, recoveryMillis);
             latestMillis = Math.max(latestMillis, step.marketMillis);
             for (String marketId : step.effectiveMarketIds) {
                 flows.markEffective(marketId, latestMillis);
@@ -120,7 +127,12 @@ final class FlowMerger {
             for (MeasuredReduction reduction : step.reductions) {
                 flows.acceptReduction(reduction, latestMillis);
             }
-            if (step.marketMillis >= fromMillis) {
+            input.isReconciled = !step.isRecovering && step.marketMillis >= input.recoveryMillis;
+            if (latestMillis < checkedFromMillis && checkedFromMillis == reconciledMillis && isReconciled()) {
+                checkedFromMillis = FlowAudit.toCurtailmentStartMillis(latestMillis);
+                flows.setCheckedFromMillis(checkedFromMillis);
+            }
+            if (step.marketMillis >= Math.max(fromMillis, checkedFromMillis)) {
                 flows.checkCommit();
             }
             if (step.pendingSample != null) {
@@ -133,7 +145,20 @@ final class FlowMerger {
         while (!inputsByTime.isEmpty()) {
             takeNextStep(Objects.requireNonNull(inputsByTime.pollFirst()));
         }
-        return fromMillis;
+        return Math.max(fromMillis, reconciledMillis);
+    }
+
+    private long findLatestMillis(ToLongFunction<Input> getMillis) {
+        return inputsByShardId.values().stream().mapToLong(getMillis).max().orElse(0);
+    }
+
+    private static long roundUpToPeriod(long millis) {
+        return (millis + BaseLoad.PERIOD_MILLIS - 1) / BaseLoad.PERIOD_MILLIS * BaseLoad.PERIOD_MILLIS;
+    }
+
+    /** A market whose arrival was lost begins its recovery only once it is reinstated. */
+    private boolean isReconciled() {
+        return inputsByShardId.values().stream().allMatch(input -> input.isReconciled) && !moves.hasUnownedMarket();
     }
 
     /** Returns whether an entry depends on one after the end of a backup, so that no later state of the cluster is known. */

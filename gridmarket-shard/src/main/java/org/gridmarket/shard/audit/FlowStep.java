@@ -29,6 +29,9 @@ final class FlowStep {
 
     long index;
     long marketMillis;
+
+/** Whether a market of the shard still reconciles its allowances after the entry. */
+boolean isRecovering;
     PendingAudit.@Nullable Sample pendingSample;
     /** From the root to each arriving market, whose creation a forced recovery may have lost. */
     final List<List<String>> arrivalPaths = new ArrayList<>();
@@ -70,13 +73,13 @@ final class FlowStep {
         return feederIds.size();
     }
 
-    /** Passes the step to {@code flows}, without the changes that start before {@code fromMillis}. */
-    void applyTo(FlowAudit flows, long fromMillis) {
+    /** Passes the step to {@code flows}, without the changes that start before {@code fromMillis} or end by {@code recoveryMillis}. */
+    void applyTo(FlowAudit flows, long fromMillis, long recoveryMillis) {
         arrivalPaths.forEach(flows::addNodes);
         operations.forEach(flows::apply);
         for (int change = 0; change < feederIds.size(); change++) {
             long startMillis = changes.getLong(3 * change);
-            if (startMillis >= fromMillis) {
+            if (startMillis >= fromMillis && changes.getLong(3 * change + 1) > recoveryMillis) {
                 flows.addChange(
                         feederIds.get(change),
                         kinds.get(change),

@@ -52,6 +52,10 @@ final class MoveAudit {
                                 && move.getMarketIdsList().contains(repair.marketId()));
     }
 
+    boolean hasUnownedMarket() {
+        return departures.stream().anyMatch(departure -> !shardIdsByMarketId.containsKey(departure.marketId()));
+    }
+
     void acceptCreation(int shardId, String marketId) {
         droppedMarketIds.remove(marketId);
         Integer ownerId = shardIdsByMarketId.put(marketId, shardId);

@@ -62,6 +62,7 @@ final class ShardAudit implements StoredShard.Visitor {
     private long marketMillis;
     private long quoteVersion;
     private long expectedDecisionCount;
+private boolean isRecovering = true;
 
     ShardAudit(StoredShard shard, Violations violations, FlowMerger.Input flowInput, SupplyAudit supply, TreeAudit tree)
             throws IOException {
@@ -210,14 +211,18 @@ final class ShardAudit implements StoredShard.Visitor {
     @Override
     public void onRecovery(long versionCount) {
         stamps.acceptRecovery(versionCount);
+isRecovering = true;
     }
 
     @Override
     public void onMove(MoveRecord record) {
         MarketMove move = record.getMove();
-        if (move.getIsRepair() && move.getSourceShardId() != shard.shardId()) {
-            // The market has left again, and only its recovered events follow.
-            events.acceptLostCopies(move.getMarketIdsList());
+        if (move.getIsRepair() && (move.getSourceShardId() != shard.shardId() || move.getId() == 0)) {
+            // The market has arrived or was created, and has left again. Only its recovered events follow.
+            if (move.getId() != 0) {
+                events.acceptLostCopies(move.getMarketIdsList());
+            }
+            record.getPathsList().forEach(path -> step.arrivalPaths.add(path.getMarketIdsList()));
             record.getPathsList().forEach(path -> supply.acceptMove(path.getMarketIdsList()));
             return;
         }
@@ -291,7 +296,8 @@ final class ShardAudit implements StoredShard.Visitor {
                 }
             }
         }
-        finishStep(index, view.queries().getMarketMillis());
+        isRecovering = isRecovering && view.queries().countRecoveringMarkets() > 0;
+finishStep(index, view.queries().getMarketMillis());
     }
 
     private void compareStateHash(LogEntry entry, EntryOutcome outcome) {
@@ -315,6 +321,7 @@ final class ShardAudit implements StoredShard.Visitor {
     private void finishStep(long index, long stepMillis) {
         step.index = index;
         step.marketMillis = stepMillis;
+step.isRecovering = isRecovering;
         flowInput.add(step);
         step = new FlowStep();
     }

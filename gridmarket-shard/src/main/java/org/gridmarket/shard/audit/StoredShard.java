@@ -103,8 +103,12 @@ record StoredShard(int shardId, List<ShardDirectory> replicas) {
         try (CommittedLog log = CommittedLog.open(listLogDirectories())) {
             Map<Integer, Long> firstMillisByRecoveryEpoch = new HashMap<>();
             if (log.getRecoveryEpoch() > 0) {
-                log.forEachEntry((index, term, data) -> firstMillisByRecoveryEpoch.putIfAbsent(
-                        RecoveryEpochs.getEpoch(term), LogEntry.parseFrom(data).getMarketMillis()));
+                log.forEachEntry((index, term, data) -> {
+                    LogEntry entry = LogEntry.parseFrom(data);
+                    if (!entry.getRecoveryPlan().getIsPartial()) {
+                        firstMillisByRecoveryEpoch.putIfAbsent(RecoveryEpochs.getEpoch(term), entry.getMarketMillis());
+                    }
+                });
             }
             return firstMillisByRecoveryEpoch.getOrDefault(log.getRecoveryEpoch(), 0L);
         }

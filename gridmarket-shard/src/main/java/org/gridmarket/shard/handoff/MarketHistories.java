@@ -153,6 +153,12 @@ public final class MarketHistories {
                 }
                 if (arrival != null && arrival.hasPath()) {
                     stay.setArrivalRecord(encodeArrival(marketId, arrival, selection.getSourceShardId()));
+                } else if (arrival == null && departure.getArrivalMoveId() == 0 && departure.hasPath()) {
+                    Departure creation = Departure.newBuilder()
+                            .setSourceShardId(departure.getSourceShardId())
+                            .setPath(departure.getPath())
+                            .build();
+                    stay.setArrivalRecord(encodeArrival(marketId, creation, selection.getSourceShardId()));
                 }
                 stays.add(stay.build());
             }

@@ -1,5 +1,6 @@
 package org.gridmarket.shard.handoff;
 
+import org.gridmarket.protocol.v1.log.RecoveredRecords;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -29,6 +30,7 @@ final class MoveRepair {
     private final Set<String> incompleteMarketIds;
     private long maxLostMoveId;
     private int recoveryEpoch;
+    RecoveredRecords recoveredRecords;
 
     MoveRepair(
             HandoffState state,
@@ -43,12 +45,16 @@ final class MoveRepair {
         incompleteMarketIds = new TreeSet<>(state.getIncompleteMarketIdsList());
         maxLostMoveId = state.getMaxLostMoveId();
         recoveryEpoch = state.getRecoveryEpoch();
+recoveredRecords = state.getRecoveredRecords();
     }
 
     void addToState(HandoffState.Builder state) {
         state.setMaxLostMoveId(maxLostMoveId)
                 .setRecoveryEpoch(recoveryEpoch)
                 .addAllIncompleteMarketIds(incompleteMarketIds);
+        if (recoveredRecords.getEpochId() != 0) {
+            state.setRecoveredRecords(recoveredRecords);
+        }
     }
 
     List<String> listIncompleteMarketIds() {
@@ -72,6 +78,7 @@ final class MoveRepair {
         transfers.getHistories().beginEpoch(plan.getEpochId());
         plan.getLostDeparturesList().forEach(move -> repairDeparture(move, plan, progress));
         maxLostMoveId = Math.max(maxLostMoveId, plan.getMaxLostMoveId());
+recoveredRecords = RecoveredRecords.getDefaultInstance();
     }
 
     private void repairDeparture(MarketMove move, RecoveryPlan plan, HandoffProgress progress) {
@@ -91,7 +98,7 @@ final class MoveRepair {
                     && stay.getArrivalMoveId()
                             == transfers.getCopies().describeArrival(marketId).getMoveId();
             long knownEventCount = isPresentStay ? transfers.countEvents(marketId) : stay.getArrivalEventCount();
-            hasLostEvents |= knownEventCount != stay.getDepartureEventCount() && !hasRecoveredEvents(plan, stay);
+            hasLostEvents |= knownEventCount != stay.getDepartureEventCount() && recoveredRecords.getEventCountsOrDefault(marketId, -1) < stay.getDepartureEventCount();
             settlement.addGap(stay, isPresentStay, selectLostDepartures(move.getSourceShardId(), progress));
         }
         settlement.settleLostStays(stays);
@@ -108,13 +115,6 @@ final class MoveRepair {
             // The market both arrived and left in the lost entries.
             output.onMove(MoveRecord.newBuilder().setMove(repair).build());
         }
-    }
-
-    private static boolean hasRecoveredEvents(RecoveryPlan plan, LostStay stay) {
-        return plan.getLostRecordsList().stream()
-                .map(LostRecords::getEvents)
-                .anyMatch(range -> range.getMarketId().equals(stay.getMarketId())
-                        && range.getToCount() == stay.getDepartureEventCount());
     }
 
     /** Discards and reinstates retained packages. The package of the move for which the shard is frozen is not reinstated. */

@@ -1,5 +1,6 @@
 package org.gridmarket.shard.handoff;
 
+import org.gridmarket.protocol.v1.log.RecoveredRecords;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
@@ -204,6 +205,14 @@ public final class ShardHandoff {
     /** Returns the move for which the shard is frozen, or null. */
     public @Nullable MarketMove findFrozenMove() {
         return isFrozen() ? parsePackage().getRecord().getMove() : null;
+    }
+
+    public RecoveredRecords getRecoveredRecords() {
+        return repair.recoveredRecords;
+    }
+
+    public void setRecoveredRecords(RecoveredRecords records) {
+        repair.recoveredRecords = records;
     }
 
     /** Must precede every other input after a loss of entries, so that an outdated copy of a market emits nothing. */

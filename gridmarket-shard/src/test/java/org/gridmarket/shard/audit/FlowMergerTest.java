@@ -37,6 +37,37 @@ class FlowMergerTest {
     }
 
     @Test
+    void findsAnOverloadSoonAfterARecoveryButNotDuringIt() {
+        assertThat(countOverloadsAfterRecovery(true)).isZero();
+        assertThat(countOverloadsAfterRecovery(false)).isPositive();
+    }
+
+    /** Two feeders overload the root in the running slot, until one is curtailed. */
+    private static long countOverloadsAfterRecovery(boolean isRecovering) {
+        Violations violations = new Violations();
+        FlowMerger merger = new FlowMerger(TestGrid.SHARD_IDS, violations);
+        for (int shardId : TestGrid.SHARD_IDS) {
+            FlowStep setup = new FlowStep();
+            setup.operations.addAll(TestGrid.listSetupOperations(shardId));
+            merger.getInput(shardId).add(setup);
+        }
+        merger.getInput(FAR_SHARD).setRecoveryMillis(SLOT_START_MILLIS + 1000);
+        merger.getInput(ROOT_SHARD).add(createStep(2, 1000, "near", 200_000));
+        FlowStep revival = createStep(2, TestGrid.SLOT_MILLIS + 1000, "far", 200_000);
+        revival.isRecovering = isRecovering;
+        merger.getInput(FAR_SHARD).add(revival);
+        FlowStep curtailment = new FlowStep();
+        curtailment.index = 3;
+        curtailment.marketMillis = SLOT_START_MILLIS + 4500;
+        curtailment.addChange("far", FillKind.CURTAILMENT, SLOT_START_MILLIS + 5000, SLOT_START_MILLIS + TestGrid.SLOT_MILLIS, -200_000);
+        merger.getInput(FAR_SHARD).add(curtailment);
+        TestGrid.SHARD_IDS.forEach(shardId -> merger.getInput(shardId).end());
+
+        merger.mergeAll();
+        return violations.getCount(Check.LIMITS);
+    }
+
+    @Test
     void findsAChangeThatStaysPending() {
         Violations violations = new Violations();
         FlowMerger merger = new FlowMerger(List.of(ROOT_SHARD), violations);
