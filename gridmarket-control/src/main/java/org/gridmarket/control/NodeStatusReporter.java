@@ -6,6 +6,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.control.NodeStatus;
+import org.gridmarket.protocol.control.UpgradeReport;
 import org.gridmarket.shard.DiskSpace;
 import org.gridmarket.shard.ShardHost;
 import org.gridmarket.shard.ShardLeader;
@@ -22,6 +23,7 @@ final class NodeStatusReporter {
     private volatile Map<Integer, String> recoveryProblemsByShardId = Map.of();
     private volatile Map<Integer, Integer> unconfirmedCountsByShardId = Map.of();
     private volatile Map<Integer, Integer> droppedCountsByShardId = Map.of();
+    private volatile Map<Integer, UpgradeReport> upgradeReportsByShardId = Map.of();
     private volatile boolean serving;
 
     NodeStatusReporter(
@@ -47,6 +49,9 @@ final class NodeStatusReporter {
                 .query(shard -> shard.queries().getUnconfirmedEpochs().size()));
         droppedCountsByShardId = mapLeaders(leader -> leader.getState().query(ShardView::droppedInputCount));
         recoveryProblemsByShardId = mapLeaders(leader -> StatusReports.describeRecovery(leader, cache.getView()));
+        upgradeReportsByShardId = cache.getView().isUpgradePending()
+                ? mapLeaders(leader -> leader.getState().query(shard -> UpgradeMemory.describeShard(shard.queries())))
+                : Map.of();
     }
 
     NodeStatus describeNode() {
@@ -67,6 +72,7 @@ final class NodeStatusReporter {
                 .putAllReservedMoveBytes(memoryAdmission.getReservations())
                 .putAllParameterHashes(mapLeaders(
                         leader -> StatusReports.hashParameters(leader.getState().getParameters())))
+                .putAllUpgradeReports(upgradeReportsByShardId)
                 .putAllRecoveryProblems(recoveryProblemsByShardId)
                 .putAllUnconfirmedMarketCounts(unconfirmedCountsByShardId)
                 .putAllDroppedInputCounts(droppedCountsByShardId)

@@ -86,6 +86,8 @@ public final class StatusReports {
             }
             if (view.isUpgradePending() && shard.getId() != CellLayout.CONTROL_SHARD_ID) {
                 status.addProblems(UpgradeGate.PENDING_UPGRADE);
+            } else if (view.isUpgradePending()) {
+                new UpgradeMemory(view, nodes).findShortage().ifPresent(status::addProblems);
             }
             int tokenCount = shard.getId() == CellLayout.CONTROL_SHARD_ID
                     ? TokenRecovery.listUnconfirmedTokens(view).size()

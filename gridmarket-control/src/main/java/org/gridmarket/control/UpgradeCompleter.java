@@ -33,7 +33,7 @@ final class UpgradeCompleter {
         if (controlLog != null && controlLog.isElected()) {
             ClusterStatus status =
                     StatusCollector.collectClusterStatus(peers, cache.getView()).join();
-            return UpgradeGate.isClusterReady(status)
+            return UpgradeGate.isClusterReady(cache.getView(), status)
                     || status.getNodesList().stream().anyMatch(UpgradeGate::hasCompletedUpgrade);
         }
         return cache.getView().listPeerIds(nodeId).stream()

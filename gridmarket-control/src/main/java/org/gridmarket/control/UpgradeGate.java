@@ -21,14 +21,15 @@ final class UpgradeGate {
 
     private UpgradeGate() {}
 
-    /** Returns whether no node runs another release, and a majority of each shard has applied its whole log. */
-    static boolean isClusterReady(ClusterStatus status) {
+    /** Returns whether no node runs another release, a majority of each shard has applied its whole log, and every fill can be curtailed. */
+    static boolean isClusterReady(ControlView view, ClusterStatus status) {
         List<NodeStatus> nodes =
                 status.getNodesList().stream().filter(NodeStatus::getReachable).toList();
         Map<Integer, List<ReplicaReport>> reportsByShardId = nodes.stream()
                 .flatMap(node -> node.getReplicasList().stream())
                 .collect(Collectors.groupingBy(ReplicaReport::getShardId));
         return nodes.stream().allMatch(node -> node.getRulesVersion() == MarketShard.RULES_VERSION)
+                && new UpgradeMemory(view, nodes).allowsUpgrade()
                 && status.getShardsList().stream()
                         .map(ShardStatus::getAssignment)
                         .allMatch(shard -> shard.getForming()

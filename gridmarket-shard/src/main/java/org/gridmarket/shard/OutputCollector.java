@@ -1,7 +1,5 @@
 package org.gridmarket.shard;
 
-import org.gridmarket.protocol.control.EventRange;
-import org.gridmarket.protocol.v1.log.RecoveredRecords;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -19,9 +17,11 @@ import org.gridmarket.core.settlement.SettlementRow;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.EventEncoder;
 import org.gridmarket.protocol.HistoryEpochs;
+import org.gridmarket.protocol.control.EventRange;
 import org.gridmarket.protocol.v1.FinalPrice;
 import org.gridmarket.protocol.v1.log.LostRecords;
 import org.gridmarket.protocol.v1.log.MoveRecord;
+import org.gridmarket.protocol.v1.log.RecoveredRecords;
 import org.gridmarket.protocol.v1.log.RecoveryPlan;
 import org.gridmarket.protocol.v1.log.SnapshotHeader;
 import org.gridmarket.protocol.v1.log.StatementBlock;

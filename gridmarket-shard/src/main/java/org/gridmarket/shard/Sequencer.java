@@ -442,7 +442,7 @@ final class Sequencer {
             entry.setTick(true);
             nextTickNanos = nowNanos + policy.getTickIntervalNanos();
         }
-        
+
         if (unloggedHash != null) {
             entry.setStateHash(unloggedHash);
             unloggedHash = null;

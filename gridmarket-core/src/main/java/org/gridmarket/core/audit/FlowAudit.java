@@ -34,7 +34,7 @@ public final class FlowAudit {
     private final List<SlotFlow> uncheckedFlows = new ArrayList<>();
     private long slotMillis = MarketParameters.DEFAULTS.getSlotMillis();
     private long closedBeforeMillis;
-private long checkedFromMillis;
+    private long checkedFromMillis;
 
     private static final class Node {
         final String id;
@@ -276,7 +276,9 @@ private long checkedFromMillis;
         for (SlotFlow flow : uncheckedFlows) {
             flow.unchecked = false;
             long instantMillis = flow.startMillis + slotMillis - 1;
-if (instantMillis < checkedFromMillis) { continue; }
+            if (instantMillis < checkedFromMillis) {
+                continue;
+            }
             checkInstant(
                     flow.node,
                     instantMillis,
@@ -302,7 +304,9 @@ if (instantMillis < checkedFromMillis) { continue; }
                 } else if (slotStartMillis < beforeMillis) {
                     checkSlot(
                             node.flowsBySlot.remove(slotStartMillis),
-                            node.capacity, checkedFromMillis, Long.MAX_VALUE,
+                            node.capacity,
+                            checkedFromMillis,
+                            Long.MAX_VALUE,
                             "in the final schedule");
                 }
             }

@@ -1,6 +1,5 @@
 package org.gridmarket.core.audit;
 
-import org.gridmarket.core.InputBounds;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -10,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.market.MeasuredReduction;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.BaseLoad;

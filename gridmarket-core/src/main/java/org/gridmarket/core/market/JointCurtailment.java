@@ -3,6 +3,7 @@ package org.gridmarket.core.market;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Summary;
@@ -42,9 +43,18 @@ final class JointCurtailment {
 
     /** Returns the markets on other shards that a joint curtailment waits for. */
     static List<String> listMissingMarketIds(MarketRegistry markets) {
+        return listRemoteIds(markets, JointCurtailment::needsRemoteMarkets);
+    }
+
+    /** Also returns those that it would wait for after a derating. */
+    static List<String> listInterdependentMarketIds(MarketRegistry markets) {
+        return listRemoteIds(markets, curtailment -> curtailment.clearing.lacksHeadroomForTurns(curtailment.slot));
+    }
+
+    private static List<String> listRemoteIds(MarketRegistry markets, Predicate<JointCurtailment> filter) {
         List<String> marketIds = new ArrayList<>();
         forEachTwoSidedSlot(markets, curtailment -> {
-            if (curtailment.needsRemoteMarkets()) {
+            if (filter.test(curtailment)) {
                 marketIds.addAll(curtailment.remoteIds);
             }
         });

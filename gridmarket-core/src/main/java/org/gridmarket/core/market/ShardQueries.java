@@ -83,6 +83,11 @@ public final class ShardQueries {
         return JointCurtailment.listMissingMarketIds(markets);
     }
 
+    /** As {@link #listMissingForJointCurtailment}, whether or not a limit needs a cut now. */
+    public List<String> listInterdependentMarketIds() {
+        return JointCurtailment.listInterdependentMarketIds(markets);
+    }
+
     public List<String> listChildIds(String marketId) {
         return markets.get(marketId).listChildIds();
     }

@@ -282,6 +282,14 @@ class InterruptedTradesUpgradeTest {
     }
 
     @Test
+    void marketsThatMustMoveAreKnownBeforeTheFirstInput() throws IOException {
+        assertThat(ReleasedShards.readResource("two-sided-outage-format-3.bin.gz")
+                        .listInterdependentMarketIds())
+                .containsExactly("left", "right");
+        assertThat(readTwoSidedNetting().listInterdependentMarketIds()).isEmpty();
+    }
+
+    @Test
     void nettingOnBothSidesWithHeadroomNeedsNoMove() throws IOException {
         ReleasedShards shards = readTwoSidedNetting();
         shards.apply(new Operation.SetLimit("left", toSlotMillis(1), toSlotMillis(2), 1000, 1000));

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.Recoveries;
@@ -117,6 +118,19 @@ class RecoveryTest {
         assertThat(countRecoveringMarkets()).isZero();
         assertThat(sumWatts(3, "c")).isEqualTo(LIMIT_WATTS);
         assertThat(sumWatts(3, "a")).isZero();
+    }
+
+    @Test
+    @ExpectedFailure("A recovering market waits until its clock has reached the slot of its parent")
+    void marketTradesTheSlotsThatItSharesWithAPeerInALaterSlot() {
+        createGrid(0, 0, 1, 0);
+        Runnable rollback = prepareRollback("left", true);
+        grid.getShard("substation").setSkewMillis(grid.getSlotMillis());
+        rollback.run();
+
+        placeAndClear("a", buy(2500).withSlots(3, 3));
+
+        assertThat(sumWatts(3, "a")).isPositive();
     }
 
     @ParameterizedTest

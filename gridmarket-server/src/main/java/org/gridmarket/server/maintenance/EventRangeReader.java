@@ -1,14 +1,14 @@
 package org.gridmarket.server.maintenance;
 
-import java.util.Comparator;
-import java.util.Optional;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.gridmarket.protocol.DecodedEvent;
 import org.gridmarket.protocol.EventFields;
 import org.gridmarket.protocol.control.EventRange;

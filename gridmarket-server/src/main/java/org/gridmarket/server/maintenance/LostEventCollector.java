@@ -1,6 +1,5 @@
 package org.gridmarket.server.maintenance;
 
-import org.gridmarket.protocol.v1.log.RecoveredRecords;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.StaySelection;
 import org.gridmarket.protocol.v1.log.LostRecords;
 import org.gridmarket.protocol.v1.log.MoveRecord;
+import org.gridmarket.protocol.v1.log.RecoveredRecords;
 import org.gridmarket.protocol.v1.log.RecoveryPlan;
 import org.gridmarket.shard.ShardState;
 import org.gridmarket.shard.ShardView;
@@ -75,7 +75,10 @@ final class LostEventCollector {
                     records.add(LostRecords.newBuilder().setEvents(part).build());
                 }
                 if (part.getToCount() < request.getToCount()) {
-                    return RecoveryPlan.newBuilder().setIsPartial(true).addAllLostRecords(records).build();
+                    return RecoveryPlan.newBuilder()
+                            .setIsPartial(true)
+                            .addAllLostRecords(records)
+                            .build();
                 }
             }
         }
@@ -88,8 +91,8 @@ final class LostEventCollector {
                 .filter(copy -> !copy.getRetained())
                 .collect(Collectors.toMap(MarketCopy::getMarketId, MarketCopy::getMoveId));
         RecoveredRecords recovered = view.handoff().getRecoveredRecords();
-List<Step> steps = new ArrayList<>();
-for (LostStay stay : plan.getLostStaysList()) {
+        List<Step> steps = new ArrayList<>();
+        for (LostStay stay : plan.getLostStaysList()) {
             String marketId = stay.getMarketId();
             boolean continuesCopy = arrivalIdsByMarketId.getOrDefault(marketId, -1L) == stay.getArrivalMoveId();
             if (!continuesCopy && !stay.hasArrivalRecord()) {
@@ -97,15 +100,15 @@ for (LostStay stay : plan.getLostStaysList()) {
             }
             MoveRecord arrival = parseRecord(stay.getArrivalRecord());
             if (!continuesCopy
-                    && (stay.getArrivalMoveId() == 0 || arrival.getMove().getSourceShardId() != arrival.getMove().getDestinationShardId())) {
+                    && (stay.getArrivalMoveId() == 0
+                            || arrival.getMove().getSourceShardId()
+                                    != arrival.getMove().getDestinationShardId())) {
                 steps.add(new Step(
                         stay.getArrivalMoveId(),
                         LostRecords.newBuilder().setArrival(arrival).build(),
                         false));
             }
-            long knownCount = continuesCopy
-                    ? view.queries().countEvents(marketId)
-                    : stay.getArrivalEventCount();
+            long knownCount = continuesCopy ? view.queries().countEvents(marketId) : stay.getArrivalEventCount();
             EventRange.Builder range = EventRange.newBuilder()
                     .setMarketId(marketId)
                     .setFromCount(Math.max(knownCount, recovered.getEventCountsOrDefault(marketId, 0)))
@@ -113,7 +116,8 @@ for (LostStay stay : plan.getLostStaysList()) {
             if (range.getFromCount() < range.getToCount()) {
                 steps.add(new Step(
                         stay.getDepartureMoveId(),
-                        LostRecords.newBuilder().setEvents(range).build(), continuesCopy && range.getFromCount() == knownCount));
+                        LostRecords.newBuilder().setEvents(range).build(),
+                        continuesCopy && range.getFromCount() == knownCount));
             }
         }
         steps.sort(Comparator.comparingLong(Step::moveId));

@@ -1,18 +1,16 @@
 package org.gridmarket.server.launcher;
 
-import com.google.common.collect.Iterables;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gridmarket.shard.ShardCluster.awaitCondition;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.gridmarket.client.EventSelection;
-import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
@@ -106,18 +104,18 @@ class LostMoveEventsTest extends LostMoveFixture {
         moveMarkets(List.of(feeder.getId()), 4);
         recoverCell();
         awaitRepair();
-        
     }
 
     private void amendOrder(String orderId, int count) {
         DeviceDetail device = client.getQueries().getDevice("ev-1").join();
         OrderTerms terms = device.orders().get(0).terms();
-        for (List<Long> batch : Iterables.partition(LongStream.range(0, count).boxed().toList(), 5000)) {
+        for (List<Long> batch :
+                Iterables.partition(LongStream.range(0, count).boxed().toList(), 5000)) {
             batch.stream()
-                .map(index -> client.submit(new Command(
-                        "ev-1", device.nextSequence() + index, Action.AMEND, orderId, terms, Command.NO_QUOTE)))
-                .toList()
-                .forEach(result -> TestClusters.assertDecided(result.join()));
+                    .map(index -> client.submit(new Command(
+                            "ev-1", device.nextSequence() + index, Action.AMEND, orderId, terms, Command.NO_QUOTE)))
+                    .toList()
+                    .forEach(result -> TestClusters.assertDecided(result.join()));
         }
     }
 

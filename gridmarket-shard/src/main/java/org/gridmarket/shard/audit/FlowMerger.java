@@ -1,6 +1,5 @@
 package org.gridmarket.shard.audit;
 
-import java.util.function.ToLongFunction;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,6 +10,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
+import java.util.function.ToLongFunction;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.core.audit.FlowAudit;
 import org.gridmarket.core.audit.Violations;
@@ -47,8 +47,8 @@ final class FlowMerger {
         private long mergedIndex;
         private volatile long logStartMillis;
         private boolean isReconciled;
-private volatile long recoveryMillis;
-private volatile long reconciledMillis;
+        private volatile long recoveryMillis;
+        private volatile long reconciledMillis;
         private volatile boolean backup;
 
         private Input(int shardId) {
@@ -63,7 +63,7 @@ private volatile long reconciledMillis;
         /** Declares, before the first step, the market time at which the shard last lost committed entries, or 0. */
         void setRecoveryMillis(long marketMillis) {
             recoveryMillis = marketMillis;
-reconciledMillis = marketMillis == 0 ? 0 : marketMillis + RECONCILIATION_MILLIS;
+            reconciledMillis = marketMillis == 0 ? 0 : marketMillis + RECONCILIATION_MILLIS;
         }
 
         /** Declares, before the first step, whether the log is a backup's, which may end while other shards go on. */

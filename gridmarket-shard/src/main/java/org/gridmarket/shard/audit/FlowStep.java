@@ -30,8 +30,9 @@ final class FlowStep {
     long index;
     long marketMillis;
 
-/** Whether a market of the shard still reconciles its allowances after the entry. */
-boolean isRecovering;
+    /** Whether a market of the shard still reconciles its allowances after the entry. */
+    boolean isRecovering;
+
     PendingAudit.@Nullable Sample pendingSample;
     /** From the root to each arriving market, whose creation a forced recovery may have lost. */
     final List<List<String>> arrivalPaths = new ArrayList<>();

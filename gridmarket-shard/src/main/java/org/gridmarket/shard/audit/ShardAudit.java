@@ -62,7 +62,7 @@ final class ShardAudit implements StoredShard.Visitor {
     private long marketMillis;
     private long quoteVersion;
     private long expectedDecisionCount;
-private boolean isRecovering = true;
+    private boolean isRecovering = true;
 
     ShardAudit(StoredShard shard, Violations violations, FlowMerger.Input flowInput, SupplyAudit supply, TreeAudit tree)
             throws IOException {
@@ -211,7 +211,7 @@ private boolean isRecovering = true;
     @Override
     public void onRecovery(long versionCount) {
         stamps.acceptRecovery(versionCount);
-isRecovering = true;
+        isRecovering = true;
     }
 
     @Override
@@ -297,7 +297,7 @@ isRecovering = true;
             }
         }
         isRecovering = isRecovering && view.queries().countRecoveringMarkets() > 0;
-finishStep(index, view.queries().getMarketMillis());
+        finishStep(index, view.queries().getMarketMillis());
     }
 
     private void compareStateHash(LogEntry entry, EntryOutcome outcome) {
@@ -321,7 +321,7 @@ finishStep(index, view.queries().getMarketMillis());
     private void finishStep(long index, long stepMillis) {
         step.index = index;
         step.marketMillis = stepMillis;
-step.isRecovering = isRecovering;
+        step.isRecovering = isRecovering;
         flowInput.add(step);
         step = new FlowStep();
     }

@@ -1,6 +1,5 @@
 package org.gridmarket.shard.handoff;
 
-import org.gridmarket.protocol.v1.log.RecoveredRecords;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -16,8 +15,8 @@ import org.gridmarket.protocol.v1.log.HandoffPackage;
 import org.gridmarket.protocol.v1.log.HandoffProgress;
 import org.gridmarket.protocol.v1.log.HandoffProgress.Phase;
 import org.gridmarket.protocol.v1.log.HandoffState;
-import org.gridmarket.protocol.v1.log.LostRecords;
 import org.gridmarket.protocol.v1.log.MoveRecord;
+import org.gridmarket.protocol.v1.log.RecoveredRecords;
 import org.gridmarket.protocol.v1.log.RecoveryPlan;
 import org.gridmarket.protocol.v1.log.RetainedCopyChange;
 
@@ -45,7 +44,7 @@ final class MoveRepair {
         incompleteMarketIds = new TreeSet<>(state.getIncompleteMarketIdsList());
         maxLostMoveId = state.getMaxLostMoveId();
         recoveryEpoch = state.getRecoveryEpoch();
-recoveredRecords = state.getRecoveredRecords();
+        recoveredRecords = state.getRecoveredRecords();
     }
 
     void addToState(HandoffState.Builder state) {
@@ -78,7 +77,7 @@ recoveredRecords = state.getRecoveredRecords();
         transfers.getHistories().beginEpoch(plan.getEpochId());
         plan.getLostDeparturesList().forEach(move -> repairDeparture(move, plan, progress));
         maxLostMoveId = Math.max(maxLostMoveId, plan.getMaxLostMoveId());
-recoveredRecords = RecoveredRecords.getDefaultInstance();
+        recoveredRecords = RecoveredRecords.getDefaultInstance();
     }
 
     private void repairDeparture(MarketMove move, RecoveryPlan plan, HandoffProgress progress) {
@@ -98,7 +97,8 @@ recoveredRecords = RecoveredRecords.getDefaultInstance();
                     && stay.getArrivalMoveId()
                             == transfers.getCopies().describeArrival(marketId).getMoveId();
             long knownEventCount = isPresentStay ? transfers.countEvents(marketId) : stay.getArrivalEventCount();
-            hasLostEvents |= knownEventCount != stay.getDepartureEventCount() && recoveredRecords.getEventCountsOrDefault(marketId, -1) < stay.getDepartureEventCount();
+            hasLostEvents |= knownEventCount != stay.getDepartureEventCount()
+                    && recoveredRecords.getEventCountsOrDefault(marketId, -1) < stay.getDepartureEventCount();
             settlement.addGap(stay, isPresentStay, selectLostDepartures(move.getSourceShardId(), progress));
         }
         settlement.settleLostStays(stays);

@@ -1,6 +1,5 @@
 package org.gridmarket.shard.handoff;
 
-import org.gridmarket.protocol.v1.log.RecoveredRecords;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
@@ -22,6 +21,7 @@ import org.gridmarket.protocol.v1.log.HandoffProgress;
 import org.gridmarket.protocol.v1.log.HandoffProgress.Phase;
 import org.gridmarket.protocol.v1.log.HandoffState;
 import org.gridmarket.protocol.v1.log.HandoffStep;
+import org.gridmarket.protocol.v1.log.RecoveredRecords;
 import org.gridmarket.protocol.v1.log.RecoveryPlan;
 import org.jspecify.annotations.Nullable;
 

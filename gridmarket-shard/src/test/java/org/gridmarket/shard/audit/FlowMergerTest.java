@@ -59,7 +59,12 @@ class FlowMergerTest {
         FlowStep curtailment = new FlowStep();
         curtailment.index = 3;
         curtailment.marketMillis = SLOT_START_MILLIS + 4500;
-        curtailment.addChange("far", FillKind.CURTAILMENT, SLOT_START_MILLIS + 5000, SLOT_START_MILLIS + TestGrid.SLOT_MILLIS, -200_000);
+        curtailment.addChange(
+                "far",
+                FillKind.CURTAILMENT,
+                SLOT_START_MILLIS + 5000,
+                SLOT_START_MILLIS + TestGrid.SLOT_MILLIS,
+                -200_000);
         merger.getInput(FAR_SHARD).add(curtailment);
         TestGrid.SHARD_IDS.forEach(shardId -> merger.getInput(shardId).end());
 
