@@ -32,5 +32,5 @@ The parent divides it between the children whose curtailments await headroom, by
 
 `ForcedReleaseTest.ownerPaysTheRefundOfADependentFillOnAnotherFeeder` was the expected failure. It now has a sibling and a cousin, on one shard and three, with restarts.
 
-The operator still pays a margin that arrives during a forced recovery of the link, whose totals may have been lost, or after other headroom has already released the fill.
-Neither is in the owner's control alone: the second needs headroom to come free within the round trip of the cut.
+**Open.** The operator still pays a margin that arrives during a forced recovery of its link, or after other headroom has released the fill. The second needs a cancel within the round trip of the cut, or a partition, and has an expected failure.
+The parent could hold that headroom until every ordered cut is answered. But a target is lifted as soon as the floors fit, so each level would have to remember the version of its last cut, and a cut-off feeder would keep a removed device's fill firm. That was not built.

@@ -7,12 +7,14 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.util.List;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.fixture.TestShard;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.core.pricing.Tranche;
 import org.junit.jupiter.api.Test;
@@ -65,6 +67,15 @@ class ForcedReleaseTest {
                 .assignShard("cousin", 0)
                 .assignShard("other", 0)
                 .build();
+        publishTranches();
+        placeAndFill("seller", sell(2000));
+        placeAndFill("first", buy(4000));
+        long dependentWh = 2000 * dependentMillis / grid.getSlotMillis();
+        placeAndFill("dependent", buy(dependentWh).withWindow(toSlotMillis(1), toSlotMillis(1) + dependentMillis));
+        placeAndFill("last", sell(4000));
+    }
+
+    private void publishTranches() {
         grid.publishSupply(
                 "gsp",
                 toSlotMillis(1),
@@ -72,11 +83,6 @@ class ForcedReleaseTest {
                 new Tranche(LOW_PRICE, 4000),
                 new Tranche(HIGH_PRICE, 400_000));
         grid.runPriceRounds();
-        placeAndFill("seller", sell(2000));
-        placeAndFill("first", buy(4000));
-        long dependentWh = 2000 * dependentMillis / grid.getSlotMillis();
-        placeAndFill("dependent", buy(dependentWh).withWindow(toSlotMillis(1), toSlotMillis(1) + dependentMillis));
-        placeAndFill("last", sell(4000));
     }
 
     private void cancelDependentBuy() {
@@ -127,6 +133,41 @@ class ForcedReleaseTest {
         assertThat(sumAmounts("seller")).isZero();
         assertThat(sumAmounts("dependent")).isZero();
         grid.finishAudit();
+    }
+
+    /** The cancel of "first" frees the headroom for the release while the dependent feeder's answer to its cut is delayed. */
+    @Test
+    @ExpectedFailure("a margin that arrives after the release finds no order to charge")
+    void ownerPaysForACutThatIsReportedAfterTheRelease() {
+        grid = new GridBuilder()
+                .addNode("gsp", null, 400_000)
+                .addNode("substation", "gsp", 8000, 100_000)
+                .addNode("export", "substation", 1, 100_000)
+                .addNode("sibling", "substation", 100_000)
+                .addNode("third", "substation", 100_000)
+                .addNode("other", "gsp", 100_000)
+                .addDevices("export", "seller")
+                .addDevices("sibling", "dependent")
+                .addDevices("third", "first")
+                .addDevices("other", "last")
+                .assignShard("substation", 1)
+                .build();
+        publishTranches();
+        placeAndFill("seller", sell(2000));
+        placeAndFill("first", buy(4000).withLevel(ServiceLevel.GOLD));
+        placeAndFill("dependent", buy(2000).withLevel(ServiceLevel.BRONZE));
+        placeAndFill("last", sell(4000));
+
+        grid.getNetwork().setPolicy(message -> List.of(message.senderId().equals("sibling") ? 1250 : 0));
+        grid.apply(new Operation.RemoveDevices("export", List.of("seller"), true));
+        for (int tick = 0; tick < 40 && grid.sumEnergyWh("dependent") > 0; tick++) {
+            grid.runTicks(1);
+        }
+        grid.cancel("dependent");
+        grid.cancel("first");
+        grid.runPriceRounds();
+
+        assertThat(sumAmounts("seller")).isEqualTo(2000L * (HIGH_PRICE - LOW_PRICE));
     }
 
     @Test
