@@ -55,7 +55,7 @@ stayed `reserved` for 25 kW on a 20 kW substation, and a confirmation sold the o
 | Expect the feeder on neither path | Safe, but every measured switch curtails the feeder's flow on the path that has it |
 | Expect it on the confirmed path only | Safe, but the new path curtails that flow from the switchgear's operation until two minutes after the confirmation, gold included |
 | Take the explanation that is nearer to the last deviation | It hides any step of over half the feeder's flow |
-| The confirmed path, and on the new one as much as the old parent's meter lacks | Chosen. A switch that both meters show curtails nothing, in either order of the two readings. Hiding load takes an equal unforecast fall below the old parent |
+| The confirmed path, and on the new one as much as the old parent's meter lacks | Chosen. A switch that both meters show curtails nothing, in either order of the two readings. Hiding load takes an equal unforecast fall below the old parent, or [a meter that lags](bugs/bug-switch-counts-feeder-twice.md) |
 
 The feeder's present flow counts, not the reserved one: with the latter, each curtailment of the feeder would raise the new path's reduction again. An ancestor on another shard keeps the last value.
 A confirmation treats the old path's last reading as if the feeder had already left, so its flow stays reserved until a reading shows that.

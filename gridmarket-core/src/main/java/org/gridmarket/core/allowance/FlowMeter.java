@@ -112,7 +112,9 @@ public final class FlowMeter {
             deviationWatts =
                     IntegerMath.clamp(deviationWatts, lowestDeviationWatts - explainedWatts, highestDeviationWatts);
             measuredSwitchedWatts = switchedWatts;
-            departedWatts = Math.max(0, deviationWatts + switchedWatts - highestDeviationWatts);
+            // Against the lowest flow of the window, each new fill would conceal as much of the feeder's departure.
+            long presentDeviationWatts = measuredWatts + negatedExpectedWatts.getValue();
+            departedWatts = Math.max(0, deviationWatts + switchedWatts - presentDeviationWatts);
             long watts = Math.max(0, deviationWatts);
             long ignoredFallWatts = fromSecond - changeSecond < DEADBAND_SECONDS ? deadbandWatts : 0;
             if (watts <= reductionWatts && watts >= reductionWatts - ignoredFallWatts) {

@@ -45,6 +45,10 @@ final class SlidingMaximum {
         value += addend;
     }
 
+    long getValue() {
+        return value;
+    }
+
     long findMaximum(long fromSecond) {
         int index = findStep(fromSecond);
         return index < steps.size() ? steps.getLong(index + 1) : value;

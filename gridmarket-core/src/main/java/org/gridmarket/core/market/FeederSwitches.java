@@ -52,15 +52,31 @@ final class FeederSwitches {
                 .toList();
     }
 
-    private static Operation.@Nullable TransferFeeder findDueTransfer(MarketRegistry markets, Market feeder) {
+    /** Must run in each tick. Each feeder that awaits a transfer has a reservation at its old parent. */
+    static void pauseRelief(MarketRegistry markets) {
+        Arrays.stream(markets.listParentsFirst(), 0, markets.getParentCount())
+                .filter(ancestor -> ancestor.getSwitches().hasReservations())
+                .flatMap(ancestor -> ancestor.getSwitches().listReservedFeederIds().stream())
+                .map(markets::find)
+                .filter(Objects::nonNull)
+                .map(feeder -> findAwaitedTransfer(markets, feeder))
+                .filter(Objects::nonNull)
+                .forEach(FeederTransfer::pauseRelief);
+    }
+
+    private static @Nullable FeederTransfer findAwaitedTransfer(MarketRegistry markets, Market feeder) {
         FeederSwitch open = feeder.getSwitches().getOwnSwitch();
         if (open == null
                 || open.phase() == Phase.TRANSFERRED
                 || open.listInvolvedIds().stream().anyMatch(id -> markets.find(id) == null)) {
             return null;
         }
-        FeederTransfer transfer = new FeederTransfer(markets, feeder, open);
-        return transfer.isReady()
+        return new FeederTransfer(markets, feeder, open);
+    }
+
+    private static Operation.@Nullable TransferFeeder findDueTransfer(MarketRegistry markets, Market feeder) {
+        FeederTransfer transfer = findAwaitedTransfer(markets, feeder);
+        return transfer != null && transfer.isReady()
                 ? new Operation.TransferFeeder(feeder.getNode().id(), transfer.getDestinationIds())
                 : null;
     }

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.SupplySignal;
@@ -60,6 +61,24 @@ final class FeederTransfer {
 
     /** Returns whether nothing is in flight on either path, and nobody relies on the feeder's flow. */
     boolean isReady() {
+        return isReadyButForRelief() && streamPathMarkets().noneMatch(Market::isInReliefRound);
+    }
+
+    /** On a busy tree one relief round follows another, so a transfer that waits for nothing else pauses them. */
+    void pauseRelief() {
+        if (isReadyButForRelief()) {
+            streamPathMarkets().forEach(Market::pauseRelief);
+        }
+    }
+
+    /** Returns the feeder and the ancestors on one path only. */
+    private Stream<Market> streamPathMarkets() {
+        return Stream.concat(
+                Stream.of(feeder),
+                Stream.of(source, destination).flatMap(path -> path.stream().skip(1)));
+    }
+
+    private boolean isReadyButForRelief() {
         if (!isSettled(getLast(source), feeder)
                 || IntStream.range(0, allowances.length)
                         .anyMatch(row -> feeder.getAllowanceState().getAllowance(row) < allowances[row])) {
@@ -83,8 +102,6 @@ final class FeederTransfer {
         String childId = child.getNode().id();
         return !parent.isRecovering()
                 && !child.isRecovering()
-                && !child.isInReliefRound()
-                && (child.isFeeder() || !getTransfer(child).hasReliefParticipants())
                 && parent.findLink(childId) != null
                 && getTransfer(parent).isLinkSettled(childId);
     }

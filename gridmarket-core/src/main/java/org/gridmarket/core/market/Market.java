@@ -161,7 +161,14 @@ final class Market {
     }
 
     boolean isInReliefRound() {
-        return relief.isInRound();
+        return relief.isInRound()
+                || (allocator instanceof Clearing clearing
+                        && clearing.getChildTransfer().hasReliefParticipants());
+    }
+
+    void pauseRelief() {
+        prepareForChange();
+        relief.pauseRounds();
     }
 
     /** Sends the changes of {@code link}, which is one of this market's, without waiting for a tick. */

@@ -93,6 +93,7 @@ final class PriceRound {
             parentsFirst[index].recordQuote();
         }
         JointCurtailment.curtailSlots(markets);
+        FeederSwitches.pauseRelief(markets);
         finishedPhaseCount = 0;
         int feederCount = parentsFirst.length - markets.getParentCount();
         if (feederCount > 0) {

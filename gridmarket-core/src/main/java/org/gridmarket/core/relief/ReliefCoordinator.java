@@ -37,6 +37,9 @@ public final class ReliefCoordinator {
     /** The time for new curves to arrive after a {@link DemandShift}. */
     private static final int CURVE_DELAY_MILLIS = 1000;
 
+    /** It outlasts a supply round, for which a switch waits too. */
+    private static final int PAUSE_MILLIS = 2000;
+
     /** How long a market without commitments waits for its parent's next step before it leaves the round. */
     private static final int ROUND_TIMEOUT_MILLIS = 10_000;
 
@@ -72,6 +75,9 @@ public final class ReliefCoordinator {
     /** No own round starts before this real time. */
     private long curvesDueMillis;
 
+    /** Until this real time the market starts no round and quotes nothing to its parent. */
+    private long pauseEndMillis;
+
     private int roundCountInTick;
     private boolean hasCrossedQuotes;
 
@@ -104,8 +110,17 @@ public final class ReliefCoordinator {
         return running || isRoundOpen() || allowanceState.getLink().hasReliefRequest();
     }
 
+    /** Lets the running round end, and joins no other for {@link #PAUSE_MILLIS}. */
+    public void pauseRounds() {
+        pauseEndMillis = clock.getRealMillis() + PAUSE_MILLIS;
+    }
+
+    private boolean isPaused() {
+        return clock.getRealMillis() < pauseEndMillis;
+    }
+
     private boolean isBusy() {
-        return isInRound() || hasCrossedQuotes || hasOutdatedQuotes();
+        return isInRound() || isPaused() || hasCrossedQuotes || hasOutdatedQuotes();
     }
 
     /**
@@ -151,7 +166,8 @@ public final class ReliefCoordinator {
         if (allowanceState.getLink().hasReliefRequest()) {
             startStep(allowanceState.getLink().getIncomingRelief().call());
         } else if (!isRoundOpen()) {
-            List<ReliefQuote> quotes = executor.refreshQuotes();
+            List<ReliefQuote> refreshedQuotes = executor.refreshQuotes();
+            List<ReliefQuote> quotes = isPaused() ? List.of() : refreshedQuotes;
             // With both directions in one round, an order could count as a seller and as a buyer.
             List<ReliefLot> oppositeLots = selectLots(quotes, direction.getOpposite());
             List<ReliefLot> sameLots = selectLots(quotes, direction);
@@ -366,6 +382,9 @@ public final class ReliefCoordinator {
             planner.readOrWriteFields(codec);
             retryMillis = codec.readOrWriteField(retryMillis);
             curvesDueMillis = codec.readOrWriteField(curvesDueMillis);
+        }
+        if (codec.hasFieldsOf(5)) {
+            pauseEndMillis = codec.readOrWriteField(pauseEndMillis);
         }
     }
 }

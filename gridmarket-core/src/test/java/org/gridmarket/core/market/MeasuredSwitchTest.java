@@ -36,7 +36,7 @@ class MeasuredSwitchTest {
                 .addNode("staying", "old", 100_000)
                 .addNode("host", "new", 100_000)
                 .addDevices("moving", "a")
-                .addDevices("staying", "c")
+                .addDevices("staying", "c", "e")
                 .addDevices("host", "d")
                 .addSetup(new Operation.SetBaseLoad("moving", List.of(new BaseLoad(toSlotMillis(1), sign * 4000L))))
                 .build();
@@ -179,6 +179,41 @@ class MeasuredSwitchTest {
         assertThat(listReductions("old")).containsExactly(0L, 0L);
         assertThat(listReductions("new")).containsExactly(0L, 0L);
         assertThat(getFlowWatts("staying")).isEqualTo(20_000);
+    }
+
+    /** Fills a new order of 6 kW below "old", whose lowest expected flow of the last minute is then 14 kW. */
+    private void replaceOldSiblingsFill() {
+        grid.cancel("c");
+        advanceSeconds(10);
+        grid.place("e", (sign > 0 ? buy(10_000) : sell(10_000)).withPower(20_000));
+        advanceSeconds(10);
+        assertThat(getFlowWatts("staying")).isEqualTo(6000);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void switchAfterANewFillOnTheOldPathCurtailsNothing(Direction direction) {
+        reserveSwitch(direction);
+        replaceOldSiblingsFill();
+
+        reportFlow("old", 6000);
+        reportFlow("new", 6000 + FEEDER_WATTS);
+
+        assertThat(listReductions("new")).containsExactly(0L, 0L);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void oldMeterThatLagsAFillHidesLoadOnlyUntilItShowsThatFill(Direction direction) {
+        reserveSwitch(direction);
+        replaceOldSiblingsFill();
+        reportFlow("old", FEEDER_WATTS);
+        reportFlow("new", 6000 + 5000);
+
+        reportFlow("old", 6000 + FEEDER_WATTS);
+        reportFlow("new", 6000 + 5000);
+
+        assertThat(listReductions("new")).containsExactly(5000L, 0L);
     }
 
     @ParameterizedTest
