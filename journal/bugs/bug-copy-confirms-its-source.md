@@ -26,7 +26,7 @@ Two replicas can share a fault. They recover in turn, because a damaged replica 
 - **Fix:** two more states are kept, at intervals of two hash cycles and at least 10 minutes. The replay chooses by the tick counts in their headers. With 750 markets it covers 26 to 51 minutes of entries.
   It is longer if no independent replica has confirmed a hash for that long.
 - **Test:** `OlderStateTest`. The duration of a replay at full size was not measured.
-- **Cost:** seven states on disk instead of five, and a standby downloads one more in each interval.
+- **Cost:** seven states on disk instead of five, and a standby downloads one more in each interval. The first copy from another source has both of them too.
 
 ## Still open: both peers copy the fault
 

@@ -255,10 +255,17 @@ final class DivergenceDetector {
         peersById.values().stream()
                 .filter(peer -> peer.report().getHashesList().stream().anyMatch(this::contradictsOwnHash))
                 .forEach(peer -> current.opponentIds.add(peer.nodeId()));
-        boolean isUnopposed = contradictedIndex.isEmpty()
-                && current.opponentIds.isEmpty()
+        // After the last replay, nothing but the peers can decide against the hash of a former leader.
+        boolean hasLastReplay = current.startedReplayCount == MAX_REPLAY_COUNT && !isReplaying(current);
+        boolean isUnopposed = current.opponentIds.isEmpty()
+                && (contradictedIndex.isEmpty() || hasLastReplay)
                 && (current.startedReplayCount == 0 || !confirmers.isEmpty());
-        dispute = isUnopposed || confirmers.stream().anyMatch(this::isIndependent) ? null : current;
+        if (isUnopposed || confirmers.stream().anyMatch(this::isIndependent)) {
+            dispute = null;
+            loggedHash = null;
+        } else {
+            dispute = current;
+        }
     }
 
     private OptionalLong findContradictedIndex() {
@@ -312,6 +319,7 @@ final class DivergenceDetector {
             current.hashesBeforeReplay = List.copyOf(ownHashes);
         }
         current.isRestorePending = true;
+        current.waitStartNanos = null;
         return true;
     }
 

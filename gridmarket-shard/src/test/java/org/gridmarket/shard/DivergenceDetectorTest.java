@@ -128,6 +128,26 @@ class DivergenceDetectorTest {
     }
 
     @Test
+    void copiesOfOneBackupOverruleALoggedHashAfterTheirLastReplay() {
+        StateHashReport.Builder peerReport = createReport("a", 100).addSourceNodeIds("backup");
+        for (int replayCount = 0; replayCount < 2; replayCount++) {
+            restoreState(createReport("backup", 100));
+            detector.recordLoggedHash(createHash(7, 200));
+            receiveReport("a", peerReport);
+            nowNanos += DivergenceDetector.REPLAY_DELAY_NANOS;
+            assertThat(receiveReport("a", peerReport)).isEqualTo(REPLAY);
+        }
+        receiveReport("a", peerReport);
+        assertThat(detector.isDisputed()).isTrue();
+
+        restoreState(createReport("backup", 100));
+        detector.recordLoggedHash(createHash(7, 200));
+        receiveReport("a", peerReport);
+
+        assertThat(detector.isDisputed()).isFalse();
+    }
+
+    @Test
     void aLeaderReplaysAfterItsOpponent() {
         isLeader = true;
 
