@@ -167,7 +167,7 @@ public final class ShardState {
                     view.queries().getAdmittedBytes(),
                     System.nanoTime(),
                     () -> measureMemory(view));
-            ownerMemory.recordEntry(entry, System.nanoTime(), view.queries());
+            ownerMemory.recordEntry(entry, outcome.getCommandCount(), System.nanoTime(), view.queries());
             applier = current;
             return outcome;
         } finally {

@@ -1,10 +1,9 @@
 package org.gridmarket.core.market;
 
-import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.function.ObjLongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.gridmarket.core.Units;
@@ -140,19 +139,15 @@ public final class MemoryModel {
         return (endMillis - oldEndMillis) / BaseLoad.PERIOD_MILLIS * FORECAST_PERIOD_BYTES;
     }
 
-    /** Returns the memory of the live orders of each owner that has a device in {@code markets}. */
-    static Map<String, Long> estimateOrderBytesByOwner(Market[] markets, @Nullable UnaryOperator<String> ownerFinder) {
-        Object2LongOpenHashMap<String> bytesByOwner = new Object2LongOpenHashMap<>();
-        for (Market market : markets) {
-            if (market.getAllocator() instanceof Feeder feeder) {
-                feeder.getQueries()
-                        .visitOrderCounts(
-                                ownerFinder,
-                                (owner, orderCount, fillCount) ->
-                                        bytesByOwner.addTo(owner, ORDER_BYTES * orderCount + FILL_BYTES * fillCount));
-            }
-        }
-        return bytesByOwner;
+    /** See {@link ShardQueries#visitOrderBytes}. */
+    static int visitOrderBytes(
+            Feeder feeder, @Nullable UnaryOperator<String> ownerFinder, ObjLongConsumer<String> visitor) {
+        feeder.getQueries()
+                .visitOrderCounts(
+                        ownerFinder,
+                        (owner, orderCount, fillCount) ->
+                                visitor.accept(owner, ORDER_BYTES * orderCount + FILL_BYTES * fillCount));
+        return feeder.getDevices().getRowCount();
     }
 
     /** Includes the fills that queued orders have yet to receive. */

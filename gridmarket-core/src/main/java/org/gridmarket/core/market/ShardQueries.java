@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -117,12 +118,16 @@ public final class ShardQueries {
     }
 
     /**
-     * Returns the memory of the live orders by owner. It visits every device.
+     * Passes the owner of each device of {@code marketId}, with the memory of its live orders, and returns the number of rows read.
      *
      * @param ownerFinder maps the id of a device without an aggregator id to its owner
      */
-    public Map<String, Long> estimateOrderBytesByOwner(@Nullable UnaryOperator<String> ownerFinder) {
-        return MemoryModel.estimateOrderBytesByOwner(markets.listParentsFirst(), ownerFinder);
+    public int visitOrderBytes(
+            String marketId, @Nullable UnaryOperator<String> ownerFinder, ObjLongConsumer<String> visitor) {
+        Market market = markets.find(marketId);
+        return market != null && market.getAllocator() instanceof Feeder feeder
+                ? MemoryModel.visitOrderBytes(feeder, ownerFinder, visitor)
+                : 0;
     }
 
     /** Returns the memory of those of {@code marketIds} that the shard has. */
