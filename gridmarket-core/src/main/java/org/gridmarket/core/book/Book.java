@@ -3,6 +3,7 @@ package org.gridmarket.core.book;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.config.MemoryPressure;
@@ -277,10 +278,12 @@ final class Book {
     }
 
     long getCurtailmentLimit(int row) {
+        return getCurtailmentLimit(row, count -> lowestFloors.computeKeptFloor(row, count));
+    }
+
+    long getCurtailmentLimit(int row, IntToLongFunction computeKeptFloor) {
         return allowanceState.getCurtailmentLimit(
-                row,
-                allowanceState.mustCurtailBelowZero(row) ? computeLowestFloor(row) : 0,
-                count -> lowestFloors.computeKeptFloor(row, count));
+                row, allowanceState.mustCurtailBelowZero(row) ? computeLowestFloor(row) : 0, computeKeptFloor);
     }
 
     /** Returns the position up to which a curtailment of opposite fills may raise {@code row}. It must not make another curtailment due. */

@@ -24,7 +24,7 @@ final class CurtailmentLimits {
     /** Returns the excess in {@code [startSecond, endSecond)} at {@code positionWatts}, with {@code addedWatts} more flow. */
     long getExcessWatts(int row, long startSecond, long endSecond, long positionWatts, long addedWatts) {
         return Math.max(
-                getSlotExcessWatts(row, positionWatts + addedWatts),
+                getSlotExcessWatts(row, positionWatts, addedWatts),
                 getPeriodExcessWatts(row, startSecond, endSecond, addedWatts));
     }
 
@@ -33,9 +33,14 @@ final class CurtailmentLimits {
         return arePartSlotLimitsDue() ? book.partSlotLimits.getExcessWatts(row, startSecond, endSecond, addedWatts) : 0;
     }
 
-    /** Returns the excess at {@code positionWatts} over the limit that applies to the whole slot. */
-    long getSlotExcessWatts(int row, long positionWatts) {
-        long excessWatts = positionWatts - getLimitWatts(row);
+    /** Returns the excess at {@code positionWatts}, with {@code addedWatts} more flow, over the limit that applies to the whole slot. */
+    long getSlotExcessWatts(int row, long positionWatts, long addedWatts) {
+        // The levels that a target keeps raise the limit only to their present flow, which falls with each cut that
+        // makes room.
+        long limitWatts = addedWatts == 0
+                ? getLimitWatts(row)
+                : Math.min(getLimitWatts(row), book.getCurtailmentLimit(row, keptLevelCount -> Long.MIN_VALUE));
+        long excessWatts = positionWatts + addedWatts - limitWatts;
         return excessWatts <= 0 ? 0 : Math.min(excessWatts, book.positions.sumSoldWatts(row));
     }
 

@@ -173,7 +173,7 @@ final class CurtailmentPass {
     /** Curtails {@code excessWatts}, which has {@code addedWatts} more flow, from the periods that have it. Returns the power that it took. */
     private int reduceFill(int order, int fill, long excessWatts, long addedWatts) {
         int row = curtailer.getRow(order, fill);
-        long slotWatts = limits.getSlotExcessWatts(row, getPositionWatts(row, fill) + addedWatts);
+        long slotWatts = limits.getSlotExcessWatts(row, getPositionWatts(row, fill), addedWatts);
         return new PeriodCurtailment(book, scheduleUpdater, order, fill)
                 .curtail(limits, excessWatts, slotWatts, addedWatts);
     }

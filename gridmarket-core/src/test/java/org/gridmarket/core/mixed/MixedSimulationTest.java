@@ -192,6 +192,11 @@ class MixedSimulationTest {
     }
 
     @Test
+    void silverMakesAllTheRoomBelowATargetThatKeepsIt() {
+        assertAllChecksHold(MEASURED_FEATURES, 13_001_861);
+    }
+
+    @Test
     void briefStallCostsNoGold() {
         for (long seed : new long[] {11_100_166, 11_101_107, 11_101_838}) {
             assertThat(new MixedSimulation(

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.network.Direction;
+import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.order.ServiceLevel;
 
@@ -27,6 +28,10 @@ final class OrderingChecker {
     /** The orders that have had no power in the period of the limit at some time since the change. */
     private final Set<OrderLedger> emptiedOrders = new HashSet<>();
 
+    /** The orders below the limit's node that booked its period before their feeder had heard of it. */
+    private final Set<OrderLedger> lateOrders = new HashSet<>();
+
+    private NodeLedger limitNode;
     private long limitStartMillis;
     private long limitEndMillis;
 
@@ -52,6 +57,10 @@ final class OrderingChecker {
     void acceptEvent(RecordedEvent event, OrderLedger order) {
         if (limitStartMillis < limitEndMillis && !overlapsLimit(order)) {
             emptiedOrders.add(order);
+        } else if (curtailedHoldings.isEmpty()
+                && event.type() == EventType.FILLED
+                && order.feeder.path.contains(limitNode)) {
+            lateOrders.add(order);
         }
         for (RecordedEvent.Change change : event.changes()) {
             Holding holding = new Holding(order, Slots.toSlot(change.startMillis()));
@@ -112,6 +121,7 @@ final class OrderingChecker {
     /** Returns the orders that a limit of {@code node} may curtail in a slot without sells. Call it before the change. */
     List<OrderLedger> listCurtailableOrders(NodeLedger node, NodeLedger.Limit limit) {
         int slot = Slots.toSlot(limit.startMillis());
+        limitNode = node;
         limitStartMillis = Math.max(nowMillis, node.isFeeder() ? limit.startMillis() : toSlotMillis(slot));
         limitEndMillis = node.isFeeder() ? limit.endMillis() : toSlotMillis(slot + 1);
         return ledger.ordersById.values().stream()
@@ -132,7 +142,7 @@ final class OrderingChecker {
                 }
                 findings.require(
                         Check.CURTAILMENT_SCOPE,
-                        curtailedSlot == slot && curtailableOrders.contains(order),
+                        curtailedSlot == slot && (curtailableOrders.contains(order) || lateOrders.contains(order)),
                         () -> order + " was curtailed outside the limit");
                 // No cut of a lower level can save a minimum power above a capacity.
                 if (order.feeder.path.stream()
