@@ -192,6 +192,26 @@ class OpenSwitchTest {
     }
 
     @Test
+    @ExpectedFailure("the feeder's queue, which cannot fill, keeps its part of the released headroom")
+    void headroomThatTheFeederReleasesGoesToAQueuedOrder() {
+        TestGrid grid = describeNetwork().build();
+        grid.setLimits("gsp", 6000, 100_000);
+        grid.runPriceRounds();
+        grid.place("a", buy(3000).withPower(6000));
+        grid.runPriceRounds();
+        grid.place("e", buy(3000).withPower(6000).withLevel(ServiceLevel.GOLD));
+        grid.place("b", buy(3000).withPower(6000).withLevel(ServiceLevel.GOLD));
+        beginSwitch(grid);
+        runTransfers(grid);
+        assertThat(grid.sumEnergyWh("e")).isZero();
+
+        grid.cancel("a");
+        runTransfers(grid);
+
+        assertThat(grid.sumEnergyWh("e")).isEqualTo(3000);
+    }
+
+    @Test
     @ExpectedFailure("a switch returns the feeder's pledge, although only the common ancestor relies on it")
     void switchKeepsAFillThatOnlyTheCommonAncestorNets() {
         TestGrid grid = describeNetwork().build();
