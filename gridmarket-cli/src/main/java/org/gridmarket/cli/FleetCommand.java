@@ -1,5 +1,6 @@
 package org.gridmarket.cli;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -158,10 +159,17 @@ final class FleetCommand implements Callable<Integer> {
         long startMillis = fleet.getFigures().marketMillis();
         double durationMillis = (double) Math.max(1, Math.min(untilMillis, scenario.getEndMillis()) - startMillis);
         long rowCount;
+        AtomicBoolean hasSupply = new AtomicBoolean(true);
         try (ProgressBar unused = new ProgressBar(
                 spec.commandLine().getErr(),
                 "Fleet",
-                () -> (fleet.getFigures().marketMillis() - startMillis) / durationMillis)) {
+                () -> {
+                    long marketMillis = fleet.getFigures().marketMillis();
+                    if (marketMillis > scenario.getEndMillis() && hasSupply.getAndSet(false)) {
+                        spec.commandLine().getErr().println("note: the scenario's supply has ended; later rows are still sent, up to --until");
+                    }
+                    return (marketMillis - startMillis) / durationMillis;
+                })) {
             rowCount = fleet.runUntil(untilMillis, outputDirectory);
         }
         FleetFigures figures = fleet.getFigures();

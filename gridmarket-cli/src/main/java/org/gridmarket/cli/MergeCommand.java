@@ -24,7 +24,7 @@ final class MergeCommand implements Callable<Integer> {
             names = "--output-directory",
             required = true,
             paramLabel = "DIRECTORY",
-            description = "Receives fills.csv and settlement.csv.")
+            description = "Receives fills.csv, settlement.csv and finality.csv.")
     private Path outputDirectory;
 
     @Override

@@ -1,5 +1,6 @@
 package org.gridmarket.cli;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.cli.TestCommandLine.runCommand;
 
@@ -60,6 +61,46 @@ class CallerEnvironmentTest {
         runCommand(0, (Object[]) (arguments + " --token=" + token).split(" ", -1));
 
         assertThat(runCommand(2, (Object[]) arguments.split(" ", -1))).contains("GRIDMARKET_TOKEN");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            0 | token create dated --role=read_only --expires-at=2099-01-01 | dated
+            0 | token create timed --role=read_only --expires-at=12:00 | timed
+            0 | base-load south-1 22:00=1 --issued-at=2030-01-15 | effective
+            1 | measure south-1=1 --time=16:30 | stale
+            0 | measure south=4620000000 | over ten times the rating of market 'south', 200 kW
+            2 | order place ev-1 sale --side=sell --energy-kwh=1 --deadline=23:00 | cannot sell, because its export rating is 0
+            0 | device change ev-2 --max-import-kw=6 | changed
+            """)
+    void commandTakesEachFormOfTimeAndNamesItsResult(int exitCode, String command, String expectedText) {
+        String arguments = command + " --cluster=" + cluster.getClusterFilePath();
+
+        assertThat(runCommand(exitCode, (Object[]) arguments.split(" ", -1))).containsIgnoringCase(expectedText);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            0 | supply --dry-run --file | gsp_id,start,price_per_mwh,quantity_kw;gsp,2030-01-15 21:00,\u00a395.50,10 | dry_run
+            2 | base-load --file | node_id,start (CET),power_kw;north-1,2030-01-15 21:00,1 | no zone or unit in a name such as 'start (CET)'
+            0 | device import | device_id,home_id,feeder_id,kind,max_import_kw,max_export_kw;new,new,north-1,ev,7, | enrolled
+            2 | device import | device_id,home_id,feeder_id,kind,max_import_kw,max_export_kw,aggregator_name;x,x,north-1,ev,7,0,a | 'aggregator_name'
+            """)
+    void fileIsReadAsSavedOrItsProblemIsNamed(int exitCode, String command, String rows, String expectedText) throws IOException {
+        Path file = Files.writeString(directory.resolve("rows.csv"), rows.replace(';', '\n'));
+        String arguments = command + " " + file + " --cluster=" + cluster.getClusterFilePath();
+
+        assertThat(runCommand(exitCode, (Object[]) arguments.split(" ", -1))).contains(expectedText);
+    }
+
+    @Test
+    void refusalNamesTheServiceLevelThatTheTokenLacks() throws IOException {
+        String option = " --cluster=" + cluster.getClusterFilePath();
+        String creation = "token create cheap --role=aggregator --device-prefix=ev --service-level=bronze --json" + option;
+        String token = new ObjectMapper().readTree(runCommand(0, (Object[]) creation.split(" ", -1))).get("token").asText();
+        String order = "order place ev-1 night --energy-kwh=1 --deadline=23:00 --token=" + token + option;
+
+        assertThat(runCommand(2, (Object[]) order.split(" ", -1))).contains("may not order the service level silver");
     }
 
     @ParameterizedTest

@@ -126,7 +126,7 @@ class DashboardTest {
         browser.clickElement("#set-limit");
         browser.enterText("#limit-import", "1e20", Keys.ENTER);
         Browser.retryUntilPassing(() -> browser.driver().switchTo().alert().accept());
-        browser.waitForText("#limit-error", "The limit is not added: importLimitKw '1e20' is invalid");
+        browser.waitForText("#limit-error", "The limit is not added: the import limit '1e20' is invalid");
         browser.enterText("#limit-import", "3.5", Keys.ENTER);
         browser.waitForText("#limit-dialog", "The limit is added.", "Import 3.5 kW Tue 15 Jan");
         browser.waitForText("#market", "limit 3.5 kW", "Queued orders 1 of 1 live");
@@ -214,6 +214,7 @@ class DashboardTest {
             browser.waitForText("#alerts", "south-1 exceeds its import limit by 19.7 kW");
             browser.waitForText("#market", "Peak loading >999%");
             browser.clickElement("#limit-schedule button");
+            browser.driver().switchTo().alert().accept();
             browser.waitForText("#limit-status", "The limit is removed.");
             browser.waitForText("#market", "Peak loading 19.7%");
         } finally {

@@ -1,5 +1,7 @@
 package org.gridmarket.cli;
 
+import org.gridmarket.core.network.BaseLoad;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -73,6 +75,7 @@ class LimitDialogTest {
         browser.driver().executeScript("window.firstButton = document.querySelector('#limit-schedule button')");
 
         browser.clickElement("#limit-schedule button");
+        browser.driver().switchTo().alert().accept();
         Browser.retryUntilPassing(
                 () -> assertThat(browser.listTexts("#limit-schedule button")).hasSize(1));
         // The form is inert while a request is in flight.
@@ -93,9 +96,13 @@ class LimitDialogTest {
         browser.waitForText("#limit-schedule", "Import 12 kW", "2030", "All changes are effective.");
         browser.enterText("#limit-reason", "cable fault");
         browser.enterText("#limit-import", "0", Keys.ENTER);
-        browser.waitForText("#limit-schedule", "Import 12 kW", "Import 0 kW");
+        browser.waitForText("#limit-schedule", "Import 12 kW", "Import 0 kW", "operator: cable fault");
+        browser.clickElement("#limit-schedule tr:nth-child(2) button");
+        browser.driver().switchTo().alert().dismiss();
+        assertThat(listLimitWatts()).hasSize(2);
 
         browser.clickElement("#limit-schedule tr:nth-child(2) button");
+        browser.driver().switchTo().alert().accept();
 
         browser.waitForText("#limit-status", "The limit is removed.");
         assertThat(listLimitWatts()).containsExactly(12_000L);
@@ -106,6 +113,48 @@ class LimitDialogTest {
         assertThat(client.getChangeQueries().listChanges(request).join())
                 .extracting(ChangeRecord::getReason)
                 .containsExactly("cable fault", "");
+    }
+
+    @Test
+    void nextLimitStartsNowAndKeepsTheFocus() {
+        browser.waitForText("#limit-schedule", "Normal rating");
+        browser.driver().executeScript("document.querySelector('#limit-start').value = '2030-01-16T15:00'");
+
+        browser.enterText("#limit-import", "0", Keys.ENTER);
+
+        browser.waitForText("#limit-status", "The limit is added.");
+        assertThat((String) browser.driver().executeScript("return document.querySelector('#limit-start').value"))
+                .startsWith("2030-01-15T17:");
+        assertThat(browser.driver().executeScript("return document.activeElement.id")).isEqualTo("limit-import");
+    }
+
+    @Test
+    void plannedOutageIsAWarningAndNoCongestion() {
+        long startMillis = SCENARIO.getStartMillis() + 20 * HOUR_MILLIS;
+        client.getOperations()
+                .apply(new Operation.SetBaseLoad(MARKET_ID, List.of(new BaseLoad(startMillis, 10_000))))
+                .join();
+
+        addImportLimit(startMillis, startMillis + HOUR_MILLIS, 0);
+
+        browser.waitForText("#alerts .warning", "north-1 will exceed its import limit by 10 kW");
+        assertThat(client.getQueries().getMarket(MARKET_ID).join().overview().peakLoadingPermille()).isLessThan(1000);
+    }
+
+    @Test
+    void tokenWithoutThePermissionGetsNoDialogAndLearnsOfItsRevocation() throws Exception {
+        String option = "--cluster=" + cluster.getClusterFilePath();
+        String created = TestCommandLine.runCommand(0, "token", "create", "clerk", "--role=operator", "--permission=billing", "--json", option);
+        browser.driver().executeScript(
+                "sessionStorage.setItem('gridmarket-token', arguments[0]); location.reload()",
+                new ObjectMapper().readTree(created).get("token").asText());
+
+        browser.waitForText("#caller", "clerk");
+        browser.waitForText("#market", "Peak loading");
+        assertThat(browser.listTexts("#set-limit")).isEmpty();
+
+        TestCommandLine.runCommand(0, "token", "revoke", "clerk", option);
+        browser.waitForText("#sign-in-error", "has been revoked");
     }
 
     @Test

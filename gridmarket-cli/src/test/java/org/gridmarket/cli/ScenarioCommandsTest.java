@@ -1,5 +1,6 @@
 package org.gridmarket.cli;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.cli.TestCommandLine.runCommand;
 
@@ -27,6 +28,27 @@ class ScenarioCommandsTest {
         Files.delete(directory.resolve("devices.csv"));
 
         assertThat(runValidate()).isEqualTo(Main.EXIT_BAD_INPUT);
+    }
+
+    @Test
+    void supplyDatesThePricesAndBoundsTheOrders(@TempDir Path inputDirectory) throws IOException {
+        for (String name : List.of("network.csv", "devices.csv", "supply.csv")) {
+            Files.copy(Path.of(System.getProperty("gridmarket.projectDirectory"), "examples/small-network", name), directory.resolve(name));
+        }
+        Path prices = Files.writeString(inputDirectory.resolve("prices.csv"), "start,price\n2030-01-15 18:00,7\n");
+
+        assertThat(runWithOutput("import", "prices", prices.toString())).isZero();
+        Files.writeString(directory.resolve("orders.csv"), "time,action,device_id,order_id,side,energy_kwh,earliest_start,deadline,max_power_kw,service_level,limit_price_per_mwh\n"
+                + "2030-02-01 18:00,place,ev-1,late,buy,1,2030-02-01 18:00,2030-02-01 20:00,7,gold,\n");
+
+        assertThat(Files.readString(directory.resolve("supply.csv"))).contains(",gsp,2030-01-15T17:00:00Z,7.00,");
+        assertThat(runCommand(Main.EXIT_SUCCESS, "validate", directory)).contains("begins after the last supply");
+    }
+
+    @Test
+    void networkOfAnotherFormatGetsTheSupportedOnes(@TempDir Path inputDirectory) {
+        assertThat(runCommand(Main.EXIT_BAD_INPUT, "import", "network", inputDirectory, "--output-directory=" + directory))
+                .contains("SimBench tables and a pandapower JSON file");
     }
 
     @Test

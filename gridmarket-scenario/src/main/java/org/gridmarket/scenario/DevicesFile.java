@@ -158,7 +158,7 @@ final class DevicesFile {
                         row, "feeder_id", node -> node.kind() == NodeKind.FEEDER, "the node is not a feeder"),
                 kind,
                 row.getKilo("max_import_kw", 0, InputBounds.MAX_DEVICE_WATTS),
-                row.getKilo("max_export_kw", 0, InputBounds.MAX_DEVICE_WATTS),
+                row.isEmpty("max_export_kw") ? 0 : row.getKilo("max_export_kw", 0, InputBounds.MAX_DEVICE_WATTS),
                 row.isEmpty(MIN_POWER_COLUMN)
                         ? kind.getDefaultMinPowerWatts()
                         : row.getKilo(MIN_POWER_COLUMN, 0, InputBounds.MAX_DEVICE_WATTS),

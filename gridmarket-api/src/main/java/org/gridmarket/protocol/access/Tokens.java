@@ -90,8 +90,12 @@ public final class Tokens {
             InputBounds.checkId("aggregator id", scope.getAggregatorId());
             checkAttribute(scope, scope.getDeviceIdPrefixesCount() == 0, "both an aggregatorId and device id prefixes");
         } else if (role == Role.AGGREGATOR) {
+            checkAttribute(
+                    scope,
+                    scope.getDeviceIdPrefixesCount() > 0,
+                    "the aggregator role, which needs an aggregatorId (--aggregator-id) or deviceIdPrefixes (--device-prefix)");
             InputBounds.checkRange(
-                    "without an aggregatorId, an aggregator's device id prefix count",
+                    "device id prefix count",
                     scope.getDeviceIdPrefixesCount(),
                     1,
                     MAX_DEVICE_ID_PREFIXES);

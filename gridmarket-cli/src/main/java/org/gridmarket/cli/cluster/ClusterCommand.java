@@ -180,7 +180,7 @@ public final class ClusterCommand {
                             "Stopping without the final snapshots that an upgrade needs: " + exception.getMessage());
                 }
             }
-            output.println("No node in " + data.getPath() + " is running now.");
+            output.println("All nodes in " + data.getPath() + " have stopped.");
             return true;
         }
     }

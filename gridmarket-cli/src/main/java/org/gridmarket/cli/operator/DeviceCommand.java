@@ -198,7 +198,7 @@ public final class DeviceCommand {
 
         @Override
         boolean execute(ApiClient api) {
-            return printResponse(sendToDevice(
+            return printStatus(sendToDevice(
                     api,
                     "PATCH",
                     ApiClient.collectFields(
@@ -209,7 +209,7 @@ public final class DeviceCommand {
                             "minPowerKw",
                             minPowerKw,
                             "aggregatorId",
-                            aggregatorId)));
+                            aggregatorId)), "changed");
         }
     }
 

@@ -1,5 +1,6 @@
 package org.gridmarket.cli.operator;
 
+import java.math.BigDecimal;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,17 +34,34 @@ public final class MeasureCommand extends ApiCommand {
     @Option(
             names = "--time",
             paramLabel = "TIME",
-            description = "The ISO 8601 time of the measurements (default: now).")
+            description = "The time of the measurements (default: now). " + Times.FORMS)
     private @Nullable String time;
 
     @Override
     boolean execute(ApiClient api) {
-        String measuredTime = time == null ? commandStart.readMarketTime(api).toString() : time;
+        String measuredTime = (time == null ? commandStart.readMarketTime(api) : Times.of(api).parsePast(time)).toString();
         List<Map<String, Object>> measurements = powerKwByMarketId.entrySet().stream()
                 .map(flow -> ApiClient.collectFields(
                         "marketId", flow.getKey(), "time", measuredTime, "powerKw", flow.getValue()))
                 .toList();
         JsonNode receipt = api.call("POST", "/v1/measurements", Map.of("measurements", measurements));
+        powerKwByMarketId.forEach((marketId, powerKw) -> warnIfImplausible(api, marketId, powerKw));
         return printResponse(receipt) && receipt.path("staleCount").asLong() == 0;
+    }
+
+    /** The measurement applies all the same, since refusing a true one would leave an overload. */
+    private void warnIfImplausible(ApiClient api, String marketId, String powerKw) {
+        JsonNode limits;
+        try {
+            limits = api.get(ApiClient.formatPath("markets", marketId, "limits"));
+        } catch (ApiException exception) {
+            printWarning("cannot compare the flow of market '" + marketId + "' with its rating: " + exception.getMessage());
+            return;
+        }
+        BigDecimal ratingKw = limits.path("normalImportLimitKw").decimalValue().max(limits.path("normalExportLimitKw").decimalValue());
+        if (new BigDecimal(powerKw.trim()).abs().compareTo(ratingKw.multiply(BigDecimal.TEN)) > 0) {
+            printWarning(powerKw + " kW is over ten times the rating of market '" + marketId + "', " + ratingKw.stripTrailingZeros().toPlainString()
+                    + " kW; if the unit is wrong, send the correct measurement");
+        }
     }
 }

@@ -1,5 +1,6 @@
 package org.gridmarket.cli.operator;
 
+import java.util.Objects;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -46,6 +47,13 @@ final class Times {
         Instant startTime = start == null ? now : parseInstant(start);
         return findNextOccurrence(text, startTime.isAfter(now) ? startTime : now)
                 .toString();
+    }
+
+    /** As {@link #expand}, for a time that has passed: HH:mm is its latest occurrence, with a minute's tolerance for the caller's clock. */
+    Instant parsePast(String text) {
+        return isTimeOfDay(text)
+                ? findNextOccurrence(text, marketClock.get().minus(DAY).plusSeconds(60))
+                : parseInstant(Objects.requireNonNull(expandDate(text)));
     }
 
     /** As {@link #expand}, but HH:mm can also be the start of the running half hour. */

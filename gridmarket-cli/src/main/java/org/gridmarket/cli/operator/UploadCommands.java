@@ -5,7 +5,6 @@ import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -60,8 +59,10 @@ public final class UploadCommands {
                 names = "--issued-at",
                 paramLabel = "TIME",
                 description =
-                        "The ISO 8601 time of issue (default: now). A period keeps a value that was issued later.")
-        private @Nullable OffsetDateTime issueTime;
+                        "The time of issue (default: now). A period keeps a value that was issued later. " + Times.FORMS)
+        private @Nullable String issueText;
+
+        private @Nullable Instant issueTime;
 
         @Mixin
         CsvOptions csvOptions = new CsvOptions();
@@ -84,6 +85,7 @@ public final class UploadCommands {
 
         @Override
         final boolean execute(ApiClient api) throws InterruptedException {
+            issueTime = issueText == null ? null : Times.of(api).parsePast(issueText);
             Path path = file;
             if (path != null && marketId == null && seenVersion == null) {
                 return runWithGridClient(client -> uploadFile(client, path));
@@ -101,7 +103,7 @@ public final class UploadCommands {
 
         final JsonNode sendValues(ApiClient api, String market, String resource, String field, Object values) {
             Object body = ApiClient.collectFields(
-                    field, values, "issuedAt", issueTime == null ? null : issueTime.toInstant());
+                    field, values, "issuedAt", issueTime);
             String path = ApiClient.formatPath("markets", market, resource);
             try {
                 return sendChange(api, "POST", path, body, readMarketVersion(api, market));
@@ -119,7 +121,7 @@ public final class UploadCommands {
             long marketMillis = Futures.await(client.getQueries().getClock()).readingMillis();
             long issuedMillis = issueTime == null
                     ? Operation.Publication.UPLOAD_TIME
-                    : issueTime.toInstant().toEpochMilli();
+                    : issueTime.toEpochMilli();
             Operation.Publication.checkNotFuture("--issued-at", issuedMillis, marketMillis);
             UploadFiles.Upload upload = readFile(openFiles(client, marketMillis), path, client);
             List<Operation.Publication> publications = upload.publications().stream()

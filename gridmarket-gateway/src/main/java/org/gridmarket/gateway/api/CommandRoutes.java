@@ -1,5 +1,10 @@
 package org.gridmarket.gateway.api;
 
+import org.gridmarket.protocol.access.Tokens;
+import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.core.order.OrderTerms;
+import org.gridmarket.client.ClientException;
+import java.util.Locale;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -71,7 +76,7 @@ final class CommandRoutes {
             throw list.reject("expected at most " + WireLimits.MAX_BATCH_COMMANDS + " commands, got " + items.size());
         }
         Set<String> unroutedDeviceIds = new HashSet<>();
-        return Futures.gather(items, item -> submitItem(item, client, unroutedDeviceIds))
+        return Futures.gather(items, item -> submitItem(item, request.requireCaller(), client, unroutedDeviceIds))
                 .thenApply(results -> createBatchResponse(results.values()));
     }
 
@@ -88,7 +93,7 @@ final class CommandRoutes {
 
     /** After a command without a feeder, the device's later ones ignore theirs, so that they cannot overtake it. */
     private static CompletableFuture<DeferredResult> submitItem(
-            Field item, GridClient client, Set<String> unroutedDeviceIds) {
+            Field item, Caller caller, GridClient client, Set<String> unroutedDeviceIds) {
         try {
             Command command = RequestBodies.readCommand(
                     item.get("deviceId").asId(), item.omitMembers("deviceId", "feederId"), Side.BUY);
@@ -100,7 +105,7 @@ final class CommandRoutes {
                 unroutedDeviceIds.add(command.deviceId());
             }
             return sendCommand(client, command, unroutedDeviceIds.contains(command.deviceId()) ? null : feederId)
-                    .thenApply(result -> DeferredResult.ofDecision(getDecision(command, result)))
+                    .thenApply(result -> DeferredResult.ofDecision(getDecision(caller, command, result)))
                     .exceptionally(DeferredResult::ofFailure);
         } catch (HttpException | InvalidInputException exception) {
             return CompletableFuture.completedFuture(DeferredResult.ofFailure(exception));
@@ -119,7 +124,7 @@ final class CommandRoutes {
                 command.action() == Action.AMEND && !body.get("side").isPresent()
                         ? amendOnSameSide(client, command, RequestBodies.readCommand(deviceId, body, Side.SELL))
                         : sendCommand(client, command, feederId);
-        return result.thenApply(outcome -> Response.json(EventJson.of(getDecision(command, outcome))));
+        return result.thenApply(outcome -> Response.json(EventJson.of(getDecision(request.requireCaller(), command, outcome))));
     }
 
     /** Without {@code feederId}, the client asks every shard for a device that is not in its cache. */
@@ -153,7 +158,7 @@ final class CommandRoutes {
         });
     }
 
-    private static DeviceEvent getDecision(Command command, CommandResult result) {
+    private static DeviceEvent getDecision(Caller caller, Command command, CommandResult result) {
         if (result instanceof CommandResult.Decided decided) {
             return decided.event();
         }
@@ -172,6 +177,12 @@ final class CommandRoutes {
             throw HttpException.invalidInput(malformed.message());
         }
         if (result instanceof CommandResult.Failed failed) {
+            OrderTerms terms = command.terms();
+            if (failed.exception().getKind() == ClientException.Kind.PERMISSION_DENIED && terms != null
+                    && caller.token().getServiceLevelsCount() > 0 && !Tokens.listServiceLevels(caller.token()).contains(terms.serviceLevel())) {
+                throw HttpException.permissionDenied("token '" + caller.name() + "' may not order the service level "
+                        + terms.serviceLevel().name().toLowerCase(Locale.ROOT));
+            }
             throw failed.exception();
         }
         throw HttpException.notFound("device '" + command.deviceId() + "' is unknown");

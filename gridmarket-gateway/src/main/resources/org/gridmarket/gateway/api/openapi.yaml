@@ -830,7 +830,7 @@ paths:
   /readyz:
     get:
       operationId: getReadiness
-      summary: Succeeds once every replica on the node has caught up and knows a leader.
+      summary: Succeeds once every replica on the node has caught up, knows a leader, is not paused and has no backlog of over 1 s.
       security: []
       responses:
         "200":
@@ -1239,7 +1239,7 @@ components:
         importLimitKw: {type: number}
         exportLimitKw: {type: number}
         pricePerMwh: {type: number}
-        peakLoadingPercent: {type: number, description: "Saturates at 999.9."}
+        peakLoadingPercent: {type: number, description: "Saturates at 999.9. A later slot in an outage counts only if it has fills."}
         forecastRemainingMillis: {type: integer, format: int64, description: "Until the first gap in the node's own forecast, or the horizon's end."}
         assumedSlotCount: {type: integer, description: "Open slots for which the node's own forecast is missing."}
         measurement:

@@ -20,7 +20,11 @@ const ALERT_STATES = [
   "stale_measurement",
 ];
 
+/** The market time at the last poll of the alerts. */
+let marketMillis = Number.POSITIVE_INFINITY;
+
 export async function loadAlerts() {
+  marketMillis = Date.parse((await getJson("/v1/clock")).time);
   const [overloaded, cutOff, pending, switching, missingForecast, measuredOverload, staleMeasurement] =
     await Promise.all(
       ALERT_STATES.map((state) =>
@@ -110,14 +114,14 @@ export function createChangeAlerts(marketId, change) {
 
 /** @param {{marketId: string, change: ChangeStatus}} market */
 function createOverloadAlert({ marketId, change: { overload } }) {
-  return (
-    overload &&
-    createAlert(
-      "critical",
-      createMarketLink(marketId),
-      ` exceeds its ${overload.direction} limit by ${formatPower(overload.excessKw)} on ${formatDateTime(overload.slotStart)}.`,
-    )
-  );
+  if (!overload) {
+    return undefined;
+  }
+  const excess = `its ${overload.direction} limit by ${formatPower(overload.excessKw)}`;
+  const time = formatDateTime(overload.slotStart);
+  return Date.parse(overload.slotStart) > marketMillis
+    ? createAlert("warning", createMarketLink(marketId), ` will exceed ${excess} at the worst time, on ${time}.`)
+    : createAlert("critical", createMarketLink(marketId), ` exceeds ${excess} on ${time}.`);
 }
 
 /**
@@ -181,7 +185,7 @@ function createPendingAlert({ marketId, change }) {
     "warning",
     createMarketLink(marketId),
     " has a pending change of capacity.",
-    change.excessKw > 0 && ` Excess: ${formatPower(change.excessKw)}.`,
+    change.excessKw > 0 && ` Excess: ${formatPower(change.excessKw)} in the worst slot of the horizon.`,
     change.unreachableChildIds.length > 0 && ` Unreachable: ${formatIds(change.unreachableChildIds)}.`,
   );
 }

@@ -46,6 +46,7 @@ function formatEnergy(energyKwh) {
 }
 
 /** @param {EndedOrder["changes"][number]} change */
-function formatChange({ action, caller, time, reason }) {
-  return `${formatLabel(action)} by ${caller} on ${formatDateTime(time)}${reason && `: ${reason}`}`;
+function formatChange({ action, caller, time, reason, limitId }) {
+  const author = limitId?.startsWith("scenario-") ? "the scenario" : caller;
+  return `${formatLabel(action)} by ${author} on ${formatDateTime(time)}${reason && `: ${reason}`}`;
 }

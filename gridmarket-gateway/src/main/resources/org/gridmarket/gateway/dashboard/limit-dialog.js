@@ -23,7 +23,7 @@ export function initializeLimitDialog() {
   });
   getElement("limit-schedule").addEventListener("click", ({ target, detail: clickCount }) => {
     // The second click of a double-click would hit the row that has moved up.
-    if (target instanceof HTMLButtonElement && clickCount <= 1) {
+    if (target instanceof HTMLButtonElement && clickCount <= 1 && confirm(`Remove ${target.dataset.description}?`)) {
       changeLimits(() => removeLimit(target.dataset.limitId ?? ""), "removed");
     }
   });
@@ -39,14 +39,18 @@ async function openDialog(marketId) {
   getElement("limit-title").textContent = `Limits of ${marketId}`;
   getElement("limit-schedule").replaceChildren();
   showOutcome("", "");
-  form.reset();
-  updateEndInput();
-  // An empty date picker would open on the computer's date, which need not be the market's.
-  const clock = await getJson("/v1/clock").catch((error) => showOutcome("", describeError(error)));
-  getInput("limit-start").value = clock?.time.slice(0, 16) ?? "";
-  getInput("limit-end").value = getInput("limit-start").value;
+  await resetForm();
   dialog.showModal();
   pollSchedule();
+}
+
+async function resetForm() {
+  // An empty date picker would open on the computer's date, which need not be the market's.
+  const clock = await getJson("/v1/clock").catch(() => undefined);
+  form.reset();
+  updateEndInput();
+  getInput("limit-start").value = clock?.time.slice(0, 16) ?? "";
+  getInput("limit-end").value = getInput("limit-start").value;
 }
 
 function updateEndInput() {
@@ -61,23 +65,35 @@ function pollSchedule() {
 async function loadSchedule(marketId) {
   /** @type {Limits} */
   const schedule = await getJson(getLimitsPath());
+  /** @type {{changes: {limitId?: string, caller: string, reason: string}[]}} */
+  const { changes } = await getJson("/v1/changes", { marketId, action: "add_limit", limit: 1000 }).catch(() => ({
+    changes: [],
+  }));
   const rows = groupByLimit(schedule.limits).map((directions) => {
     const { limitId, source, start, end } = directions[0];
     const powers = directions.map(({ direction, limitKw }) => `${formatLabel(direction)} ${formatPower(limitKw)}`);
+    const change = changes.findLast((candidate) => candidate.limitId === limitId);
+    const description = `the limit from ${formatDateTimeWithYear(start)} (${powers.join(", ")})`;
     return [
       powers.join(", ") + (source === "operator" ? "" : ` (${source})`),
       formatDateTimeWithYear(start),
       end ? formatDateTimeWithYear(end) : "No end",
+      change && source === "operator" ? change.caller + (change.reason && `: ${change.reason}`) : "–",
       createElement(
         "button",
-        { type: "button", "data-key": `${limitId} ${start}`, "data-limit-id": limitId },
+        {
+          type: "button",
+          "data-key": `${limitId} ${start}`,
+          "data-limit-id": limitId,
+          "data-description": description,
+        },
         "Remove",
       ),
     ];
   });
   const ratings = `import ${formatPower(schedule.normalImportLimitKw)}, export ${formatPower(schedule.normalExportLimitKw)}`;
   return [
-    rows.length > 0 && createTable(["Limit", "From", "Until", ""], rows),
+    rows.length > 0 && createTable(["Limit", "From", "Until", "Set by", ""], rows),
     createNote(`Normal rating: ${ratings}.`),
     schedule.status === "effective" && createNote("All changes are effective."),
     ...createChangeAlerts(marketId, schedule),
@@ -146,12 +162,14 @@ function getLimitsPath() {
  */
 async function changeLimits(send, result) {
   showOutcome("", "");
+  const focusedElement = document.activeElement;
   form.inert = true;
   try {
     const { lowerLimitIds } = await send();
-    for (const inputId of ["limit-import", "limit-export", "limit-reason"]) {
-      getInput(inputId).value = "";
+    if (result === "added") {
+      await resetForm();
     }
+    getInput("limit-reason").value = "";
     showOutcome(
       `The limit is ${result}.${lowerLimitIds?.length ? " A lower limit still applies in its period." : ""}`,
       "",
@@ -159,10 +177,22 @@ async function changeLimits(send, result) {
     pollSchedule();
   } catch (error) {
     const outcome = isOutcomeUnknown(error) ? "may or may not be" : "is not";
-    showOutcome("", `The limit ${outcome} ${result}: ${describeError(error)}`);
+    showOutcome("", `The limit ${outcome} ${result}: ${replaceFieldNames(describeError(error))}`);
   } finally {
     form.inert = false;
+    (focusedElement instanceof HTMLInputElement ? focusedElement : getInput("limit-import")).focus();
   }
+}
+
+/**
+ * Names the form's fields in place of the API's.
+ * @param {string} message
+ */
+function replaceFieldNames(message) {
+  return message
+    .replace(/\b(import|export)LimitKw\b/g, "the $1 limit")
+    .replace(/^start\b/, "From")
+    .replace(/^end\b/, "Until");
 }
 
 /**

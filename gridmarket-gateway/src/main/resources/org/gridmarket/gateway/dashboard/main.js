@@ -21,13 +21,17 @@ import { startPolling, waitForNextPoll } from "./polling.js";
 import { extractSecret, formatLink, readRoute } from "./route.js";
 import { initializeSearch, listAllMarkets, loadTree } from "./tree.js";
 
+const SIGN_OUT_REASON_KEY = "gridmarket-sign-out-reason";
+
 /** @param {string} token */
 function signIn(token) {
   storeToken(token);
   location.reload();
 }
 
-function signOut() {
+/** @param {string} reason is shown on the sign-in form */
+function signOut(reason) {
+  sessionStorage.setItem(SIGN_OUT_REASON_KEY, reason);
   deleteToken();
   location.reload();
 }
@@ -71,7 +75,7 @@ async function showDashboard() {
   getElement("sign-in").hidden = true;
   getElement("dashboard").hidden = false;
   getElement("caller").textContent = caller.role === "operator" ? caller.name : `${caller.name} (read-only)`;
-  getElement("sign-out").addEventListener("click", signOut);
+  getElement("sign-out").addEventListener("click", () => signOut(""));
   addEventListener("unauthenticated", signOutIfRevoked);
   initializeSearch();
   initializeLimitDialog();
@@ -86,7 +90,9 @@ async function showDashboard() {
 
 /** Another node may reject a token that is too new for it, so only this node's answer ends the session. */
 function signOutIfRevoked() {
-  getJson("/v1/caller").catch((error) => hasStatus(error, 401) && signOut());
+  getJson("/v1/caller").catch(
+    (error) => hasStatus(error, 401) && signOut("Signed out: the token has been revoked or has expired."),
+  );
 }
 
 /** Opens a network with one supply point at that market, and not at a list with one entry. */
@@ -132,7 +138,7 @@ async function adoptAddressToken() {
 async function openPage() {
   // A tab that is signed in stays so if its address is opened again.
   await adoptAddressToken().catch((error) => hasToken() || Promise.reject(error));
-  return hasToken() ? showDashboard() : showSignIn("");
+  return hasToken() ? showDashboard() : showSignIn(sessionStorage.getItem(SIGN_OUT_REASON_KEY) ?? "");
 }
 
 /** @param {unknown} error */

@@ -144,7 +144,7 @@ function createHeading(market, caller, direction) {
     !market.quoting && createBadge("warning", "No open slot"),
     createElement("span", { class: "spacer" }),
     createTabs("direction", { import: "Import", export: "Export" }, direction),
-    caller.role === "operator" && createLimitButton(market),
+    caller.role === "operator" && (caller.permissions?.includes("limits") ?? true) && createLimitButton(market),
   );
   return createElement("div", {}, titleRow, ...createMarketAlerts(market));
 }

@@ -7,6 +7,7 @@ type Child = Node | string | false | undefined;
 interface Caller {
   name: string;
   role: "operator" | "read_only" | "aggregator";
+  permissions?: string[];
 }
 interface MarketIdentity {
   marketId: string;
@@ -167,7 +168,15 @@ interface EndedOrder {
     bindingMarketId?: string;
     changeVersion?: number;
   }[];
-  changes: { time: string; caller: string; reason: string; action: string; marketId: string; version: number }[];
+  changes: {
+    time: string;
+    caller: string;
+    reason: string;
+    action: string;
+    marketId: string;
+    version: number;
+    limitId?: string;
+  }[];
 }
 
 interface Cluster {

@@ -30,6 +30,7 @@ public final class CsvTable implements AutoCloseable {
     private static final int MAX_QUOTED_CHARS = 60;
     private static final char REPLACEMENT_CHARACTER = 0xFFFD;
     private static final char NO_BREAK_SPACE = 0xA0;
+    private static final Pattern POUND_SIGN = Pattern.compile("^(-?)\\x{A3} ?");
 
     private final CsvHeader header;
     private final CsvRecords records;
@@ -63,7 +64,13 @@ public final class CsvTable implements AutoCloseable {
                 .toList();
         if (!missing.isEmpty()) {
             throw new InvalidInputException(
-                    file + ", row " + header.lineNumber() + ": the header has no column " + String.join(", ", missing));
+                    file + ", row " + header.lineNumber() + ": the header has no column " + String.join(", ", missing)
+                    + header.labels().stream()
+                            .filter(label -> missing.stream().anyMatch(column -> isSameColumn(label.replaceFirst("[(\\[].*", ""), column)))
+                            .findFirst()
+                            .map(label -> "; this file takes no zone or unit in a name such as '" + label
+                                    + "', so rename it, and give times in UTC or with an offset")
+                            .orElse(""));
         }
         int minFieldCount =
                 1 + requiredColumns.stream().mapToInt(header::findColumn).max().orElse(0);
@@ -145,8 +152,8 @@ public final class CsvTable implements AutoCloseable {
         if (columnIndexes.containsKey(column) || header.findColumn(column) >= 0) {
             return;
         }
-        for (String name : header.names()) {
-            if (stem.matcher(name).find()) {
+        for (String name : header.labels()) {
+            if (stem.matcher(normalizeName(name)).find()) {
                 throw new InvalidInputException(header.file() + ", row " + header.lineNumber() + ": the column '" + name
                         + "' is unknown; rename it to " + column + ", or add that column");
             }
@@ -237,7 +244,12 @@ public final class CsvTable implements AutoCloseable {
 
     /** Converts pounds per MWh to the nearest penny per MWh. */
     public int getPrice(String column) {
-        return (int) getNumber(column, pounds -> Units.fromPoundsPerMwh(pounds, RoundingMode.HALF_EVEN));
+        try {
+            String text = POUND_SIGN.matcher(getText(column)).replaceFirst("$1");
+            return Units.fromPoundsPerMwh(numberParser.parse(text, getColumnIndex(column)), RoundingMode.HALF_EVEN);
+        } catch (InvalidInputException exception) {
+            throw createError(column, exception);
+        }
     }
 
     /** Returns epoch milliseconds. */

@@ -35,7 +35,8 @@ final class ReinforcementSection {
                 List.of(
                         "Asset",
                         "Direction",
-                        "Limit",
+                        "Rating",
+                        "Limit at the peak",
                         "Peak",
                         "Excess",
                         "Time of peak",
@@ -56,6 +57,7 @@ final class ReinforcementSection {
         return List.of(
                 rank + ". " + asset.getNodeId(),
                 Labels.formatName(asset.direction().name()),
+                Labels.formatPower(asset.node().getRatingWatts(asset.direction())),
                 Labels.formatPower(usage.peak().limitWatts()),
                 Labels.formatPower(usage.peak().flowWatts()),
                 Labels.formatPower(usage.peak().getExcessWatts()),
