@@ -661,6 +661,24 @@ public final class Link {
                 && rejection.acknowledgedVersion >= recovery.firstVersion;
     }
 
+    public boolean hasReceivedLaterThan(Update update) {
+        return receivedVersion > update.version;
+    }
+
+    /** See {@link Update#isRetirementNotice}. Only the feeder's own parent gets its totals. */
+    public Update createRetirementNotice(boolean hasTotals) {
+        long[] header = hasTotals ? outgoingHeader.clone() : new long[outgoingHeader.length];
+        header[Summary.Header.RETIRED] = outgoingHeader[Summary.Header.RETIRED];
+        return Update.createRetirementNotice(sentVersion, header);
+    }
+
+    /** Continues {@code source} as the link of a detached feeder, which only answers with notices. */
+    public void copyFinalSummary(Link source) {
+        sentVersion = source.sentVersion;
+        outgoingHeader = source.outgoingHeader.clone();
+        outgoingHeader[Summary.Header.RETIRED] = RetirementPhase.DETACHED.ordinal();
+    }
+
     /** Returns whether both ends hold the current totals. */
     public boolean isSynchronized() {
         return recovery.phase != RecoveryPhase.SYNCHRONIZING && recovery.peerPhase != RecoveryPhase.SYNCHRONIZING;

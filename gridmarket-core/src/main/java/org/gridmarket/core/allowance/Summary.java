@@ -129,7 +129,7 @@ public final class Summary {
         /** 1 while the rows may lack committed flow, because a recovered market in the subtree has not reported it yet. */
         public static final int HAS_UNREPORTED_FLOW = RENT_PARTS + 6;
 
-        /** 1 once the market is retired. */
+        /** The ordinal of the {@link RetirementPhase}. */
         public static final int RETIRED = HAS_UNREPORTED_FLOW + 1;
 
         /** {@link #UNCONFIRMED_SELF} while the market awaits the confirmation of a recovery, or else 1 while a descendant does. */
@@ -152,6 +152,10 @@ public final class Summary {
         public static final int LENGTH = MAX_MINIMUM_WATTS + 1;
 
         private Header() {}
+
+        public static boolean isMoney(int field) {
+            return (field >= MONEY && field < TYPICAL_DAILY_WH) || (field >= RENT_PARTS && field < HAS_UNREPORTED_FLOW);
+        }
 
         /** Returns the index of one service level in one direction. */
         public static int toGroup(Direction direction, int level) {

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 public final class Update {
     private static final long[] NO_TOTALS = new long[0];
 
+    private static final long NOTICE_SECOND = -1;
+
     static final BitSet NO_ROWS = new BitSet(0);
 
     long version;
@@ -91,6 +93,32 @@ public final class Update {
     /** Returns the epoch of the unconfirmed recovery of a rejection's sender, or 0. */
     public int getUnconfirmedEpoch() {
         return (int) header[0];
+    }
+
+    /** Returns whether the update ends a retired feeder's link. Such an update has only a version and a summary's header. */
+    public boolean isRetirementNotice() {
+        return startSecond == NOTICE_SECOND;
+    }
+
+    /** The update must be a summary or a notice. */
+    public RetirementPhase getRetirementPhase() {
+        return RetirementPhase.of(getHeader(Summary.Header.RETIRED));
+    }
+
+    public long getHeader(int field) {
+        return field < header.length ? header[field] : 0;
+    }
+
+    public Update toRetirementNotice() {
+        return createRetirementNotice(version, header);
+    }
+
+    public static Update createRetirementNotice(long version, long[] header) {
+        Update notice = new Update();
+        notice.version = version;
+        notice.header = header;
+        notice.startSecond = NOTICE_SECOND;
+        return notice;
     }
 
     public boolean hasSupplySignal() {

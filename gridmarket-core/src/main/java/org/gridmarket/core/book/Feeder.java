@@ -126,6 +126,13 @@ public final class Feeder implements Allocator {
         return enrolment;
     }
 
+    /** Takes the settlement and the archived devices of a retired feeder that has no other state left. */
+    public void copyHistory(Feeder source) {
+        book.ledger.copyClosedSlots(source.book.ledger);
+        Codec.copyState(source.deviceChanges.getHistories()::readOrWriteFields, deviceChanges.getHistories()::readOrWriteFields);
+        Codec.copyState(source.archive::readOrWriteFields, archive::readOrWriteFields);
+    }
+
     public DeviceArchive getArchive() {
         return archive;
     }

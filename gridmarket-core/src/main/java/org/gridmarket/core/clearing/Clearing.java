@@ -1,5 +1,7 @@
 package org.gridmarket.core.clearing;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -54,6 +56,9 @@ public final class Clearing implements Allocator {
 
     private final Curve sum = new Curve();
     private final Map<String, Child> childrenById = new LinkedHashMap<>();
+
+    /** The last summary's header of each retired child that has no link any more. Its money stays in this market's totals. */
+    private final NavigableMap<String, long[]> headersByDetachedChildId = new TreeMap<>();
 
     // These are sized for the children, and are replaced when one is added.
     private Child[] children;
@@ -120,6 +125,24 @@ public final class Clearing implements Allocator {
         return child;
     }
 
+    public void detachChild(String childId, Update summary) {
+        if (childrenById.containsKey(childId)) {
+            getChildTransfer().dropChild(childId);
+        }
+        long[] header = new long[Summary.Header.HAS_UNREPORTED_FLOW];
+        Arrays.setAll(header, field -> Summary.Header.isMoney(field) ? summary.getHeader(field) : 0);
+        headersByDetachedChildId.put(childId, header);
+        headerChanged = true;
+    }
+
+    public boolean isDetachedChild(String childId) {
+        return headersByDetachedChildId.containsKey(childId);
+    }
+
+    public List<String> listDetachedChildIds() {
+        return List.copyOf(headersByDetachedChildId.keySet());
+    }
+
     /** Puts the children's present forecasts and supply weights into the capacity and the summary. */
     public void refreshTotals() {
         updateForecasts();
@@ -137,6 +160,7 @@ public final class Clearing implements Allocator {
 
     private void linkChildren(List<String> childIds) {
         childIds.forEach(childId -> childrenById.computeIfAbsent(childId, id -> new Child(id, horizon, grossRows)));
+        childIds.forEach(headersByDetachedChildId::remove);
         children = childrenById.values().toArray(Child[]::new);
         balancer.setChildren(Arrays.stream(children).map(Child::getLink).toArray(Link[]::new));
         for (Child child : children) {
@@ -484,7 +508,7 @@ public final class Clearing implements Allocator {
         }
         if (headerChanged) {
             headerChanged = false;
-            summaries.writeHeader();
+            summaries.writeHeader(headersByDetachedChildId.values());
         }
         reportPresentFlow();
         if (periodReportsChanged) {
@@ -660,6 +684,11 @@ public final class Clearing implements Allocator {
         List<String> childIds = codec.readOrWriteList(listChildIds(), "", codec::readOrWriteField);
         if (codec.isReading()) {
             linkChildren(childIds);
+        }
+        if (codec.hasFieldsOf(5)) {
+            for (String childId : codec.readOrWriteList(listDetachedChildIds(), "", codec::readOrWriteField)) {
+                headersByDetachedChildId.put(childId, codec.readOrWriteField(headersByDetachedChildId.getOrDefault(childId, new long[0])));
+            }
         }
         if (codec.hasFieldsOf(4)) {
             codec.readOrWriteBits(grossRows);

@@ -1,5 +1,6 @@
 package org.gridmarket.core.clearing;
 
+import java.util.Collection;
 import java.util.Arrays;
 import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Capacity;
@@ -94,13 +95,14 @@ final class SummaryWriter {
         }
     }
 
-    void writeHeader() {
+    void writeHeader(Collection<long[]> detachedHeaders) {
         long maxMinimumWatts = 0;
         for (Child child : children) {
             maxMinimumWatts = Math.max(maxMinimumWatts, child.getMaxMinimumWatts());
         }
         allowanceState.getLink().setOutgoingHeader(Summary.Header.MAX_MINIMUM_WATTS, maxMinimumWatts);
         long[] totals = new long[Summary.Header.HAS_UNREPORTED_FLOW];
+        detachedHeaders.forEach(header -> Arrays.setAll(totals, field -> totals[field] + header[field]));
         totals[Summary.Header.FINAL_SECOND] = horizon.getStartSecond(0);
         for (Child child : children) {
             long finalSecond = child.getLink().getIncomingHeader(Summary.Header.FINAL_SECOND);

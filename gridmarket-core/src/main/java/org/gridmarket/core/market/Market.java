@@ -52,6 +52,8 @@ import org.jspecify.annotations.Nullable;
  * root, from supply. Its {@link Allocator} hands that on, to orders or to children.
  */
 final class Market {
+    static final int DETACHED_SLOT_COUNT = Capacity.MEASURED_ROW_COUNT / Horizon.ROWS_PER_SLOT;
+
     private static final int TURN_UNITS = 20;
 
     /**
@@ -104,10 +106,21 @@ final class Market {
     /** Whether lost entries may have added children that this market does not know. */
     boolean mayLackChildren;
 
+    /** The market time of the retirement, or {@link Long#MAX_VALUE}. */
+    long retirementMillis = Long.MAX_VALUE;
+
+    /** Whether this is what remains of a retired feeder. No tick visits it, and it has only the slots that queries read. */
+    private final boolean detached;
+
     Market(NetworkNode node, List<String> ancestorIds, ShardContext context) {
+        this(node, ancestorIds, context, /* detached= */ false);
+    }
+
+    private Market(NetworkNode node, List<String> ancestorIds, ShardContext context, boolean detached) {
+        this.detached = detached;
         this.ancestorIds = ancestorIds;
         this.context = context;
-        horizon = new Horizon(context.rules, context.clock);
+        horizon = new Horizon(context.rules, context.clock, detached ? DETACHED_SLOT_COUNT : Horizon.MAX_SLOT_COUNT);
         nextReviewMillis = horizon.getNextReviewMillis();
         allowanceState = new AllowanceState(node, ancestorIds.size(), horizon);
         supply = new Supply(allowanceState);
@@ -129,6 +142,26 @@ final class Market {
                         ? feeder.getReliefExecutor()
                         : ((Clearing) allocator).getReliefExecutor(),
                 context.pace);
+    }
+
+    /** Returns the replacement of a settled feeder whose parent has dropped it. */
+    Market createDetachedCopy() {
+        Market copy = new Market(getNode(), ancestorIds, context, /* detached= */ true);
+        ((Feeder) copy.allocator).copyHistory((Feeder) allocator);
+        Codec.copyState(operatorState::readOrWriteFields, copy.operatorState::readOrWriteFields);
+        copy.allowanceState.getLink().copyFinalSummary(allowanceState.getLink());
+        copy.allowanceState.getCapacity().raiseVersion(allowanceState.getCapacity().getRequestedVersion());
+        copy.retirementMillis = retirementMillis;
+        copy.open = true;
+        return copy;
+    }
+
+    boolean isDetached() {
+        return detached;
+    }
+
+    Update createRetirementNotice(boolean hasTotals) {
+        return allowanceState.getLink().createRetirementNotice(hasTotals);
     }
 
     NetworkNode getNode() {
@@ -226,6 +259,9 @@ final class Market {
     }
 
     long getIdleUntilMillis() {
+        if (detached) {
+            return Long.MAX_VALUE;
+        }
         if (open && !allowanceState.isRoot() && allowanceState.getLink().isRemote()) {
             return 0;
         }
@@ -233,7 +269,7 @@ final class Market {
     }
 
     boolean isAwake() {
-        return open && wakeMillis <= context.clock.getMarketMillis();
+        return open && !detached && wakeMillis <= context.clock.getMarketMillis();
     }
 
     boolean isUrgent() {
@@ -251,7 +287,7 @@ final class Market {
         return true;
     }
 
-    private boolean hasPendingChange() {
+    boolean hasPendingChange() {
         Capacity capacity = allowanceState.getCapacity();
         return capacity.getEffectiveVersion() < capacity.getRequestedVersion();
     }
@@ -268,6 +304,7 @@ final class Market {
 
     boolean canScan(Predicate<Feeder> canStart) {
         return open
+                && !detached
                 && (isAwake() || nextScanMillis <= context.clock.getSteadyMillis())
                 && allocator instanceof Feeder feeder
                 && canStart.test(feeder);
@@ -520,6 +557,13 @@ final class Market {
                 .toList();
     }
 
+    /** Includes the retired children that have no link any more. */
+    List<String> listAllChildIds() {
+        return allocator instanceof Clearing clearing
+                ? Stream.concat(clearing.listChildIds().stream(), clearing.listDetachedChildIds().stream()).toList()
+                : List.of();
+    }
+
     List<String> listChildIds() {
         return allocator instanceof Clearing clearing ? clearing.listChildIds() : List.of();
     }
@@ -731,6 +775,7 @@ final class Market {
         // A deferred change can have brought the heartbeat forward.
         if ((nextHeartbeatMillis <= nowMillis || (isAwake() && localParent == null))
                 && open
+                && !detached
                 && !allowanceState.isRoot()) {
             Link link = allowanceState.getLink();
             if (link.hasSent() && link.getNextSendMillis() <= nowMillis) {
@@ -777,6 +822,7 @@ final class Market {
         };
         writer.readOrWriteField(bound.equals(DeviceBound.NONE) ? Arrays.copyOf(limits, 2) : limits);
         writer.readOrWriteList(ancestorIds, "", writer::readOrWriteField);
+        writer.readOrWriteField(detached);
         readOrWriteState(writer);
     }
 
@@ -788,12 +834,13 @@ final class Market {
         String parentId = ancestorIds.isEmpty() ? null : ancestorIds.get(ancestorIds.size() - 1);
         DeviceBound bound = limits.length == 2 ? DeviceBound.NONE : new DeviceBound(limits[2], limits[3]);
         Market market =
-                new Market(new NetworkNode(id, parentId, kind, limits[0], limits[1], bound), ancestorIds, context);
+                new Market(new NetworkNode(id, parentId, kind, limits[0], limits[1], bound), ancestorIds, context, reader.hasFieldsOf(5) && reader.readOrWriteField(false));
         market.readOrWriteState(reader);
         if (!reader.hasFieldsOf(4)) {
             market.completeUpgrade(reader, context.clock.getMarketMillis());
         }
         if (!reader.hasFieldsOf(5)) {
+            market.retirementMillis = market.allowanceState.isRetired() ? context.clock.getMarketMillis() : Long.MAX_VALUE;
             market.reportOutages();
             if (market.getSwitches().getOwnSwitch() != null
                     && !market.getSwitches().isTransferred()) {
@@ -839,5 +886,8 @@ final class Market {
             mayLackChildren = codec.readOrWriteField(mayLackChildren);
         }
         urgent = !codec.hasFieldsOf(4) || codec.readOrWriteField(urgent);
+        if (codec.hasFieldsOf(5) && allowanceState.isRetired()) {
+            retirementMillis = codec.readOrWriteField(retirementMillis);
+        }
     }
 }

@@ -57,7 +57,7 @@ final class MarketDescriber {
         return new TreeNode(
                 market.getNode().id(),
                 market.getNode().parentId(),
-                market.listChildIds(),
+                market.listAllChildIds(),
                 link.hasReceived(),
                 allowanceState.isRetired(),
                 market.isRecovering(),
@@ -70,7 +70,7 @@ final class MarketDescriber {
     }
 
     private long getBoundaryAgeMillis() {
-        return allowanceState.isRoot() ? 0 : link.getSilenceMillis();
+        return allowanceState.isRoot() || market.isDetached() ? 0 : link.getSilenceMillis();
     }
 
     MarketOverview describeOverview(MarketRegistry markets) {
@@ -78,7 +78,7 @@ final class MarketDescriber {
         Quote.SlotPrice price = market.getQuotes().findLatestPrice(0);
         return new MarketOverview(
                 market.getConnectedNode(),
-                price != null || !describeQuote().slots().isEmpty(),
+                price != null || market.isDetached() || !describeQuote().slots().isEmpty(),
                 getConnectedCount(markets, Summary.Header.DEVICE_COUNT),
                 getConnectedCount(markets, Summary.Header.LIVE_ORDER_COUNT),
                 getConnectedCount(markets, Summary.Header.QUEUED_ORDER_COUNT),
@@ -150,7 +150,7 @@ final class MarketDescriber {
         long excessWatts = capacity.computeExcessWatts(market::computeExcessWatts);
         return new ChangeStatus(
                 capacity.getRequestedVersion(),
-                capacity.getEffectiveVersion(),
+                market.isDetached() ? capacity.getRequestedVersion() : capacity.getEffectiveVersion(),
                 excessWatts,
                 allocator instanceof Clearing clearing ? clearing.listUnreachableChildIds() : List.of(),
                 findOverload(excessWatts > 0));
@@ -206,11 +206,11 @@ final class MarketDescriber {
 
         return new MarketDetail(
                 describeOverview(markets),
-                market.listChildIds(),
+                market.listAllChildIds(),
                 capacity.getMarginWatts(),
                 shortfalls,
                 Ledger.readReportedTotals(link).plus(market.getCorrections().getTotals()),
-                link.getOutgoingHeader(Summary.Header.FINAL_SECOND) * 1000,
+                market.isDetached() ? horizon.getStartMillis(0) : link.getOutgoingHeader(Summary.Header.FINAL_SECOND) * 1000,
                 IntStream.range(0, horizon.getSlotCount())
                         .mapToObj(this::describeSlot)
                         .toList(),

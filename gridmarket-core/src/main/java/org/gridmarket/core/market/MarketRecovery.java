@@ -23,6 +23,10 @@ final class MarketRecovery {
 
     static void beginRecovery(Market market) {
         market.prepareForChange();
+        if (market.isDetached()) {
+            market.getOperatorState().skipVersions(market.getAllowanceState().getCapacity());
+            return;
+        }
         market.mayLackChildren = market.isOpen() && !market.isFeeder();
         market.listLinks().forEach(Link::beginRecovery);
         market.getAllowanceState().getCapacity().skipForecastVersions();

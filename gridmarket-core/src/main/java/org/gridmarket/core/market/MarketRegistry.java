@@ -85,8 +85,10 @@ final class MarketRegistry {
             deviceIndex.addFeeder(market, feeder);
             homeIndex.addHomes(market, feeder.getDevices().streamHomes());
             int slotCount = market.getAllowanceState().getHorizon().getSlotCount();
-            feeder.getSupply()
+            if (!market.isDetached()) {
+                feeder.getSupply()
                     .join(positionsByRootId.computeIfAbsent(market.getRootId(), id -> new SupplyPosition(slotCount)));
+            }
         } else {
             parentCount++;
             ((Clearing) market.getAllocator()).getBalancer().setTreeBalancers(() -> listBalancers(market.getRootId()));
@@ -108,7 +110,9 @@ final class MarketRegistry {
         if (market.getAllocator() instanceof Feeder feeder) {
             deviceIndex.removeFeeder(market, feeder);
             homeIndex.removeHomes(market);
-            feeder.getSupply().leave();
+            if (!market.isDetached()) {
+                feeder.getSupply().leave();
+            }
             positionsByRootId.values().removeIf(SupplyPosition::isEmpty);
         } else {
             parentCount--;
@@ -149,10 +153,10 @@ final class MarketRegistry {
         Map<String, List<FeederSupply>> feedersByRootId = new HashMap<>();
         marketIds.stream()
                 .map(this::get)
-                .filter(Market::isFeeder)
+                .filter(market -> market.isFeeder() && !market.isDetached())
                 .forEach(market -> feedersByRootId.put(market.getRootId(), new ArrayList<>()));
         for (Market market : listParentsFirst()) {
-            if (market.getAllocator() instanceof Feeder feeder && feedersByRootId.containsKey(market.getRootId())) {
+            if (market.getAllocator() instanceof Feeder feeder && !market.isDetached() && feedersByRootId.containsKey(market.getRootId())) {
                 feedersByRootId.get(market.getRootId()).add(feeder.getSupply());
             }
         }
@@ -169,7 +173,7 @@ final class MarketRegistry {
             Market peer = find(peerId);
             Link link = market.findLink(peerId);
             Link peerLink = peer == null ? null : peer.findLink(marketId);
-            if (peer != null && link != null && peerLink != null) {
+            if (peer != null && link != null && peerLink != null && !market.isDetached() && !peer.isDetached()) {
                 market.setLocalPeer(link, present ? peer : null, peerLink);
                 peer.setLocalPeer(peerLink, present ? market : null, link);
             }

@@ -119,7 +119,7 @@ public final class MarketShard {
 
     private static void setUnconfirmedEpoch(Market market, int epoch) {
         market.prepareForChange();
-        market.getAllowanceState().setUnconfirmedEpoch(epoch);
+        market.getAllowanceState().setUnconfirmedEpoch(market.isDetached() ? 0 : epoch);
         market.getAllocator().recomputeAllSlots();
     }
 

@@ -32,6 +32,9 @@ final class MessageReceiver {
             dropChild(market, senderId, update);
             return;
         }
+        if (new RetiredFeeders(context, markets).receiveMessage(market, senderId, update)) {
+            return;
+        }
         if (!market.isFeeder() && market.findLink(senderId) == null) {
             adoptChild(market, senderId, update);
         }

@@ -1,5 +1,6 @@
 package org.gridmarket.core.market;
 
+import org.gridmarket.core.allowance.RetirementPhase;
 import java.util.Objects;
 import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.allowance.Summary;
@@ -43,16 +44,21 @@ final class NetworkChanges {
         market.applyLimitChange();
     }
 
-    /** The market stays in its tree, in an outage without an end, because it holds its ledger and its devices' histories. */
+    /** The market stays in its tree, in an outage without an end, until {@link RetiredFeeders} detaches it. */
     private static void retireMarket(Market market, Operation.RetireMarket retirement) {
         market.prepareForChange();
         setRating(market, retirement.toRating());
         if (market.getAllocator() instanceof Feeder feeder) {
-            feeder.getDevices()
-                    .streamRows()
-                    .forEach(device -> feeder.getEnrolment().setRemoved(device, true));
+            for (int device : feeder.getDevices().streamRows().toArray()) {
+                if (!feeder.getDevices().isRemoved(device)) {
+                    // Its owner may have removed it once before.
+                    feeder.getDeviceChanges().setRemovedByOwner(device, false);
+                }
+                feeder.getEnrolment().setRemoved(device, true);
+            }
         }
-        market.getAllowanceState().getLink().setOutgoingHeader(Summary.Header.RETIRED, 1);
+        market.getAllowanceState().getLink().setOutgoingHeader(Summary.Header.RETIRED, RetirementPhase.RETIRED.ordinal());
+        market.retirementMillis = market.getAllowanceState().getHorizon().getClock().getMarketMillis();
         market.getAllowanceState().getCapacity().clearBaseLoad();
         market.applyForecastChange(CauseKind.BASE_LOAD);
     }

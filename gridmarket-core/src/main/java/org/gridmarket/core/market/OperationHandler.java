@@ -132,7 +132,8 @@ final class OperationHandler {
 
     private void confirmChildren(Market parent, List<String> childIds) {
         if (parent.mayLackChildren) {
-            addChildren(parent, childIds);
+            List<String> knownIds = parent.listAllChildIds();
+            addChildren(parent, childIds.stream().filter(id -> !knownIds.contains(id)).toList());
             markets.updateLinks(parent);
             parent.mayLackChildren = false;
             parent.getAllocator().recomputeAllSlots();

@@ -31,6 +31,7 @@ final class PriceRound {
     private final ShardContext context;
     private final ShardClock clock;
     private final MarketRegistry markets;
+    private final RetiredFeeders retiredFeeders;
     private int finishedPhaseCount;
     private long lastTickMarketMillis;
 
@@ -41,6 +42,7 @@ final class PriceRound {
         this.context = context;
         this.markets = markets;
         clock = context.clock;
+        retiredFeeders = new RetiredFeeders(context, markets);
     }
 
     void runTick() {
@@ -100,6 +102,9 @@ final class PriceRound {
             // No other work waits for this, so one feeder in each tick is enough.
             int index = markets.getParentCount() + Math.floorMod(clock.getQuoteVersion(), feederCount);
             new DeviceRegistry(markets).archiveRemovedDevices(parentsFirst[index]);
+        }
+        for (Market market : parentsFirst) {
+            retiredFeeders.advanceRetirement(market);
         }
     }
 

@@ -49,6 +49,10 @@ final class ShardContext {
         reliefQueue.add(market);
     }
 
+    void cancelRelief(Market market) {
+        reliefQueue.remove(market);
+    }
+
     /** Leaves the scheduled relief to the next tick, which finds it in the markets' state. */
     void deferScheduledRelief() {
         reliefQueue.clear();

@@ -1,5 +1,6 @@
 package org.gridmarket.core.settlement;
 
+import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -271,6 +272,19 @@ public final class Ledger {
             }
         }
         return new SlotCursor(copy.toLongArray());
+    }
+
+    public boolean hasOpenPostings() {
+        return IntStream.range(0, horizon.getSlotCount()).anyMatch(this::hasPostings);
+    }
+
+    /** Takes the closed slots and the totals of {@code source}, which has the same path and no open postings. */
+    public void copyClosedSlots(Ledger source) {
+        closedSlotsByDay.putAll(source.closedSlotsByDay);
+        carriesBySlot.putAll(source.carriesBySlot);
+        Codec.copyState(source.formerRents::readOrWriteFields, formerRents::readOrWriteFields);
+        totals = source.totals;
+        totalCarries = source.totalCarries;
     }
 
     private boolean hasPostings(int slot) {

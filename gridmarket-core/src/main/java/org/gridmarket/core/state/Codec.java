@@ -1,5 +1,6 @@
 package org.gridmarket.core.state;
 
+import java.util.function.Consumer;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -49,6 +50,13 @@ public final class Codec {
 
     public static Codec createReader(ByteBuffer bytes) {
         return new Codec(bytes.duplicate(), true, 0);
+    }
+
+    /** Reads into {@code destination} what {@code source} writes. */
+    public static void copyState(Consumer<Codec> source, Consumer<Codec> destination) {
+        Codec writer = createWriter();
+        source.accept(writer);
+        destination.accept(createReader(writer.drain()));
     }
 
     public boolean isReading() {

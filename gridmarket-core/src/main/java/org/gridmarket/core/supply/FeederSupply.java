@@ -1,5 +1,6 @@
 package org.gridmarket.core.supply;
 
+import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -180,6 +181,11 @@ public final class FeederSupply {
     private void addTurnover(int slot, Direction direction, long energyWh) {
         turnoversWh[Horizon.toRow(slot, direction)] += energyWh;
         position.addTurnover(horizon.toEpochSlot(slot), direction, energyWh);
+    }
+
+    /** Returns whether the feeder bears load that no parent has transferred to it, and so none could divide again. */
+    public boolean hasOwnLoad() {
+        return IntStream.range(0, horizon.getSlotCount()).anyMatch(slot -> allowanceState.getNetImportWh(slot) != offsetsWh[slot]);
     }
 
     private long getLoadWh(int slot) {

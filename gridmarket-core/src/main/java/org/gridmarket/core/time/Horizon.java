@@ -38,10 +38,14 @@ public final class Horizon {
     private long notBeforeSecond;
 
     public Horizon(Rules rules, ShardClock clock) {
+        this(rules, clock, MAX_SLOT_COUNT);
+    }
+
+    public Horizon(Rules rules, ShardClock clock, int maxSlotCount) {
         this.rules = rules;
         this.clock = clock;
         slotSeconds = rules.get(Parameter.SLOT_MINUTES) * 60;
-        slotCount = rules.get(Parameter.HORIZON_HOURS) * Units.SECONDS_PER_HOUR / slotSeconds + 1;
+        slotCount = Math.min(maxSlotCount, rules.get(Parameter.HORIZON_HOURS) * Units.SECONDS_PER_HOUR / slotSeconds + 1);
         review();
     }
 

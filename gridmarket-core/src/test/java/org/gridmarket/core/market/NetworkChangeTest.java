@@ -56,7 +56,6 @@ class NetworkChangeTest {
     }
 
     @Test
-    @ExpectedFailure("a retired market stays a child of its parent, with its state and its heartbeat")
     void retiredMarketSendsNothingOnceItsSlotsHaveClosed() {
         TestGrid grid = GridBuilder.describeTree(100_000, 100_000, 100_000)
                 .assignShards(4)
@@ -72,6 +71,26 @@ class NetworkChangeTest {
         grid.runTicks(400);
 
         assertThat(Set.copyOf(senderIds)).doesNotContain("left");
+    }
+
+    @Test
+    @ExpectedFailure("a retired substation stays a child of its parent, with its slots and its heartbeat")
+    void retiredSubstationSendsNothingOnceItsSlotsHaveClosed() {
+        TestGrid grid = GridBuilder.describeTree(100_000, 100_000, 100_000).assignShards(4).build();
+        for (String marketId : List.of("left", "right", "substation")) {
+            grid.apply(new Operation.RetireMarket(marketId, false));
+            grid.runPriceRounds();
+        }
+        grid.advanceThroughGates(30);
+        List<String> senderIds = new ArrayList<>();
+        grid.getNetwork().setPolicy(message -> {
+            senderIds.add(message.senderId());
+            return List.of(0);
+        });
+
+        grid.runTicks(400);
+
+        assertThat(Set.copyOf(senderIds)).doesNotContain("substation");
     }
 
     @Test
