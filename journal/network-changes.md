@@ -26,7 +26,7 @@ lifted the new rating. A rating that an operator has set now caps later rows.
 | Delete the market and its link | It holds its open slots' ledger, the accounts of the supplier's periods, and its devices' last event positions. A parent and a child on two shards could also disagree after lost entries |
 | Keep it as a child in an outage without an end | Chosen. It is one input on one shard, and uses the paths of a derating and of a lower forecast |
 
-The cost is that a retired market keeps its memory and its heartbeat, and that its id cannot be used again.
+Its id cannot be used again. A feeder [leaves its parent](bugs/bug-retired-markets-leak.md) once its slots have closed.
 
 A base-load file for the whole network would fail for ever if a retired market refused its rows. The retirement counts as a later issue instead, so the upload warns and loads the rest.
 

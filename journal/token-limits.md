@@ -30,4 +30,4 @@ One run each, on one node of three:
 | 2,100 event streams of one token | 2,048 open. `/healthz`, a limit change and a command get 503 | 1,024 open. They take 4, 38 and 74 ms |
 | 5,000 idle sockets on each port | `/healthz` and a limit change are disconnected | 3 and 19 ms |
 
-The limits bound memory and descriptors, not CPU: HTTP threads serve admitted requests in order of arrival.
+These limits bound memory and descriptors. The HTTP threads [serve tokens in turn](bugs/bug-50-aggregator-blocks-node.md).

@@ -1,11 +1,11 @@
 package org.gridmarket.cli;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.gridmarket.cli.cluster.ClusterOption;
 import org.gridmarket.cli.cluster.TerminationSignal;
 import org.gridmarket.cli.options.CsvOptions;
@@ -160,16 +160,15 @@ final class FleetCommand implements Callable<Integer> {
         double durationMillis = (double) Math.max(1, Math.min(untilMillis, scenario.getEndMillis()) - startMillis);
         long rowCount;
         AtomicBoolean hasSupply = new AtomicBoolean(true);
-        try (ProgressBar unused = new ProgressBar(
-                spec.commandLine().getErr(),
-                "Fleet",
-                () -> {
-                    long marketMillis = fleet.getFigures().marketMillis();
-                    if (marketMillis > scenario.getEndMillis() && hasSupply.getAndSet(false)) {
-                        spec.commandLine().getErr().println("note: the scenario's supply has ended; later rows are still sent, up to --until");
-                    }
-                    return (marketMillis - startMillis) / durationMillis;
-                })) {
+        try (ProgressBar unused = new ProgressBar(spec.commandLine().getErr(), "Fleet", () -> {
+            long marketMillis = fleet.getFigures().marketMillis();
+            if (marketMillis > scenario.getEndMillis() && hasSupply.getAndSet(false)) {
+                spec.commandLine()
+                        .getErr()
+                        .println("note: the scenario's supply has ended; later rows are still sent, up to --until");
+            }
+            return (marketMillis - startMillis) / durationMillis;
+        })) {
             rowCount = fleet.runUntil(untilMillis, outputDirectory);
         }
         FleetFigures figures = fleet.getFigures();

@@ -1,9 +1,9 @@
 package org.gridmarket.cli;
 
-import org.gridmarket.scenario.generator.ScenarioKind;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import org.gridmarket.cli.options.CsvOptions;
+import org.gridmarket.scenario.generator.ScenarioKind;
 import org.gridmarket.scenario.importer.network.BaseLoadOptions;
 import org.gridmarket.scenario.importer.network.NetworkImporter;
 import org.jspecify.annotations.Nullable;
@@ -108,9 +108,10 @@ final class ImportNetworkCommand implements Runnable {
                 !ignoresModelProfiles);
         output.writeScenario(NetworkImporter.importNetwork(
                 path, new NetworkImporter.Options(powerFactor, marginPercent, baseLoad), ImportCommand::printNote));
-        ImportCommand.printNote("limits are ratings at a power factor of " + powerFactor + ", with a margin of " + marginPercent
-                + "%; base load is dated " + ScenarioKind.EVENING_PEAK.getDefaultStartDate()
-                + ", and loads and solar generators without a profile follow a synthetic shape");
+        ImportCommand.printNote(
+                "limits are ratings at a power factor of " + powerFactor + ", with a margin of " + marginPercent
+                        + "%; base load is dated " + ScenarioKind.EVENING_PEAK.getDefaultStartDate()
+                        + ", and loads and solar generators without a profile follow a synthetic shape");
         System.out.println("Add supply and orders with: gridmarket generate evening-peak --network "
                 + output.getDirectory() + " --output-directory DIRECTORY");
     }

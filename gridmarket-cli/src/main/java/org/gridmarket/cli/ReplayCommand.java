@@ -15,7 +15,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** The {@code replay} command. */
-@Command(name = "replay", description = "Recomputes fills.csv, settlement.csv and finality.csv from a stopped cluster's logs.")
+@Command(
+        name = "replay",
+        description = "Recomputes fills.csv, settlement.csv and finality.csv from a stopped cluster's logs.")
 final class ReplayCommand implements Runnable {
     @Spec
     private CommandSpec spec = CommandSpec.create();

@@ -1,6 +1,5 @@
 package org.gridmarket.cli;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.cli.TestCommandLine.runCommand;
 
@@ -26,6 +25,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs commands as a script, an aggregator or another container would. */
@@ -65,8 +65,8 @@ class CallerEnvironmentTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            0 | token create dated --role=read_only --expires-at=2099-01-01 | dated
-            0 | token create timed --role=read_only --expires-at=12:00 | timed
+            0 | token create dated --role=read_only --expires-at=2099-01-01 | gm_
+            0 | token create timed --role=read_only --expires-at=12:00 | gm_
             0 | base-load south-1 22:00=1 --issued-at=2030-01-15 | effective
             1 | measure south-1=1 --time=16:30 | stale
             0 | measure south=4620000000 | over ten times the rating of market 'south', 200 kW
@@ -81,12 +81,13 @@ class CallerEnvironmentTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            0 | supply --dry-run --file | gsp_id,start,price_per_mwh,quantity_kw;gsp,2030-01-15 21:00,\u00a395.50,10 | dry_run
+            0 | supply --dry-run --file | published_at,gsp_id,start,price_per_mwh,quantity_kw;2030-01-15 17:00,gsp,2030-01-15 21:00,\u00a395.50,10 | dry_run
             2 | base-load --file | node_id,start (CET),power_kw;north-1,2030-01-15 21:00,1 | no zone or unit in a name such as 'start (CET)'
             0 | device import | device_id,home_id,feeder_id,kind,max_import_kw,max_export_kw;new,new,north-1,ev,7, | enrolled
             2 | device import | device_id,home_id,feeder_id,kind,max_import_kw,max_export_kw,aggregator_name;x,x,north-1,ev,7,0,a | 'aggregator_name'
             """)
-    void fileIsReadAsSavedOrItsProblemIsNamed(int exitCode, String command, String rows, String expectedText) throws IOException {
+    void fileIsReadAsSavedOrItsProblemIsNamed(int exitCode, String command, String rows, String expectedText)
+            throws IOException {
         Path file = Files.writeString(directory.resolve("rows.csv"), rows.replace(';', '\n'));
         String arguments = command + " " + file + " --cluster=" + cluster.getClusterFilePath();
 
@@ -96,8 +97,12 @@ class CallerEnvironmentTest {
     @Test
     void refusalNamesTheServiceLevelThatTheTokenLacks() throws IOException {
         String option = " --cluster=" + cluster.getClusterFilePath();
-        String creation = "token create cheap --role=aggregator --device-prefix=ev --service-level=bronze --json" + option;
-        String token = new ObjectMapper().readTree(runCommand(0, (Object[]) creation.split(" ", -1))).get("token").asText();
+        String creation =
+                "token create cheap --role=aggregator --device-prefix=ev --service-level=bronze --json" + option;
+        String token = new ObjectMapper()
+                .readTree(runCommand(0, (Object[]) creation.split(" ", -1)))
+                .get("token")
+                .asText();
         String order = "order place ev-1 night --energy-kwh=1 --deadline=23:00 --token=" + token + option;
 
         assertThat(runCommand(2, (Object[]) order.split(" ", -1))).contains("may not order the service level silver");

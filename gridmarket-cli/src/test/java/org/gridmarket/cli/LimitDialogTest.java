@@ -1,15 +1,15 @@
 package org.gridmarket.cli;
 
-import org.gridmarket.core.network.BaseLoad;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.NetworkNode;
 import org.gridmarket.core.network.ScheduledLimit;
 import org.gridmarket.protocol.v1.ChangeRecord;
@@ -125,7 +125,8 @@ class LimitDialogTest {
         browser.waitForText("#limit-status", "The limit is added.");
         assertThat((String) browser.driver().executeScript("return document.querySelector('#limit-start').value"))
                 .startsWith("2030-01-15T17:");
-        assertThat(browser.driver().executeScript("return document.activeElement.id")).isEqualTo("limit-import");
+        assertThat(browser.driver().executeScript("return document.activeElement.id"))
+                .isEqualTo("limit-import");
     }
 
     @Test
@@ -138,16 +139,19 @@ class LimitDialogTest {
         addImportLimit(startMillis, startMillis + HOUR_MILLIS, 0);
 
         browser.waitForText("#alerts .warning", "north-1 will exceed its import limit by 10 kW");
-        assertThat(client.getQueries().getMarket(MARKET_ID).join().overview().peakLoadingPermille()).isLessThan(1000);
+        assertThat(client.getQueries().getMarket(MARKET_ID).join().overview().peakLoadingPermille())
+                .isLessThan(1000);
     }
 
     @Test
     void tokenWithoutThePermissionGetsNoDialogAndLearnsOfItsRevocation() throws Exception {
         String option = "--cluster=" + cluster.getClusterFilePath();
-        String created = TestCommandLine.runCommand(0, "token", "create", "clerk", "--role=operator", "--permission=billing", "--json", option);
-        browser.driver().executeScript(
-                "sessionStorage.setItem('gridmarket-token', arguments[0]); location.reload()",
-                new ObjectMapper().readTree(created).get("token").asText());
+        String created = TestCommandLine.runCommand(
+                0, "token", "create", "clerk", "--role=operator", "--permission=billing", "--json", option);
+        browser.driver()
+                .executeScript(
+                        "sessionStorage.setItem('gridmarket-token', arguments[0]); location.reload()",
+                        new ObjectMapper().readTree(created).get("token").asText());
 
         browser.waitForText("#caller", "clerk");
         browser.waitForText("#market", "Peak loading");

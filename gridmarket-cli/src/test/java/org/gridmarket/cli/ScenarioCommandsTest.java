@@ -1,6 +1,5 @@
 package org.gridmarket.cli;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.cli.TestCommandLine.runCommand;
 
@@ -9,7 +8,10 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
+import org.gridmarket.scenario.ScenarioValidator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,21 +35,29 @@ class ScenarioCommandsTest {
     @Test
     void supplyDatesThePricesAndBoundsTheOrders(@TempDir Path inputDirectory) throws IOException {
         for (String name : List.of("network.csv", "devices.csv", "supply.csv")) {
-            Files.copy(Path.of(System.getProperty("gridmarket.projectDirectory"), "examples/small-network", name), directory.resolve(name));
+            Files.copy(
+                    Path.of(System.getProperty("gridmarket.projectDirectory"), "examples/small-network", name),
+                    directory.resolve(name));
         }
-        Path prices = Files.writeString(inputDirectory.resolve("prices.csv"), "start,price\n2030-01-15 18:00,7\n");
+        Path prices = Files.writeString(inputDirectory.resolve("prices.csv"), "start,price\n2030-01-15 00:00,7\n");
 
-        assertThat(runWithOutput("import", "prices", prices.toString())).isZero();
-        Files.writeString(directory.resolve("orders.csv"), "time,action,device_id,order_id,side,energy_kwh,earliest_start,deadline,max_power_kw,service_level,limit_price_per_mwh\n"
-                + "2030-02-01 18:00,place,ev-1,late,buy,1,2030-02-01 18:00,2030-02-01 20:00,7,gold,\n");
+        assertThat(runWithOutput("import", "prices", prices.toString(), "--period-minutes=1440"))
+                .isZero();
+        Files.writeString(directory.resolve("orders.csv"), """
+                time,action,device_id,order_id,side,energy_kwh,earliest_start,deadline,max_power_kw,service_level,limit_price_per_mwh
+                2030-02-01 18:00,place,ev-1,late,buy,1,2030-02-01 18:00,2030-02-01 20:00,7,gold,
+                """);
 
         assertThat(Files.readString(directory.resolve("supply.csv"))).contains(",gsp,2030-01-15T17:00:00Z,7.00,");
-        assertThat(runCommand(Main.EXIT_SUCCESS, "validate", directory)).contains("begins after the last supply");
+        List<String> problems = new ArrayList<>();
+        ScenarioValidator.validateDirectory(directory, problems::add, problems::add);
+        assertThat(problems).singleElement().asString().contains("begins after the last supply");
     }
 
     @Test
     void networkOfAnotherFormatGetsTheSupportedOnes(@TempDir Path inputDirectory) {
-        assertThat(runCommand(Main.EXIT_BAD_INPUT, "import", "network", inputDirectory, "--output-directory=" + directory))
+        assertThat(runCommand(
+                        Main.EXIT_BAD_INPUT, "import", "network", inputDirectory, "--output-directory=" + directory))
                 .contains("SimBench tables and a pandapower JSON file");
     }
 

@@ -90,7 +90,8 @@ class ControlStateTest {
                 .hasMessageContaining("cycle");
         assertThatThrownBy(() -> ControlChanges.createToken(INITIAL, createToken("operator", Role.READ_ONLY)))
                 .hasMessageContaining("already exists");
-        assertThatThrownBy(() -> createToken("unscoped", Role.AGGREGATOR)).hasMessageContaining("needs an aggregatorId (--aggregator-id) or deviceIdPrefixes");
+        assertThatThrownBy(() -> createToken("unscoped", Role.AGGREGATOR))
+                .hasMessageContaining("needs an aggregatorId (--aggregator-id) or deviceIdPrefixes");
         assertThatThrownBy(() -> createToken("unset", Role.ROLE_UNSPECIFIED)).hasMessageContaining("unknown role");
     }
 

@@ -32,8 +32,11 @@ public final class ScenarioValidator {
             OrderRow order = OrdersFile.parseRow(row, warnings);
             if (order != null && !deviceIds.contains(order.deviceId())) {
                 warnings.accept(row.describeField("device_id") + ": the device is not in " + DevicesFile.NAME);
-            } else if (order != null && order.terms() != null && Math.max(order.timeMillis(), order.terms().earliestStartMillis()) >= endMillis) {
-                warnings.accept(row.describeField("order_id") + ": the order begins after the last supply, so it cannot fill");
+            } else if (order != null
+                    && order.terms() != null
+                    && Math.max(order.timeMillis(), order.terms().earliestStartMillis()) >= endMillis) {
+                warnings.accept(
+                        row.describeField("order_id") + ": the order begins after the last supply, so it cannot fill");
             }
         });
     }

@@ -142,7 +142,7 @@ class ScenarioDirectoryTest {
                 "node_id,parent_id,kind,import_limit_kw,export_limit_kw,Margin\ng,,gsp,10,10,8\n");
 
         assertThatThrownBy(() -> Scenario.open(directory))
-                .hasMessageContaining("network.csv, row 1: the column 'margin' is unknown; rename it to margin_kw");
+                .hasMessageContaining("network.csv, row 1: the column 'Margin' is unknown; rename it to margin_kw");
     }
 
     @Test

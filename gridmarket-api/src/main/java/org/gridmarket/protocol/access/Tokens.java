@@ -95,10 +95,7 @@ public final class Tokens {
                     scope.getDeviceIdPrefixesCount() > 0,
                     "the aggregator role, which needs an aggregatorId (--aggregator-id) or deviceIdPrefixes (--device-prefix)");
             InputBounds.checkRange(
-                    "device id prefix count",
-                    scope.getDeviceIdPrefixesCount(),
-                    1,
-                    MAX_DEVICE_ID_PREFIXES);
+                    "device id prefix count", scope.getDeviceIdPrefixesCount(), 1, MAX_DEVICE_ID_PREFIXES);
             scope.getDeviceIdPrefixesList().forEach(prefix -> InputBounds.checkId("device id prefix", prefix));
         }
         InputBounds.checkRange("device quota", scope.getDeviceQuota(), 0, Integer.MAX_VALUE);

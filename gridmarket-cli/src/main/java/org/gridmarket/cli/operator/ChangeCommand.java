@@ -25,7 +25,8 @@ abstract class ChangeCommand extends ApiCommand {
     @Option(
             names = "--idempotency-key",
             paramLabel = "KEY",
-            description = "A repeat of the command with this key within 24 hours of market time does not execute again (default: a random key).")
+            description =
+                    "A repeat of the command with this key within 24 hours of market time does not execute again (default: a random key).")
     private @Nullable String givenKey;
 
     @Option(

@@ -198,18 +198,20 @@ public final class DeviceCommand {
 
         @Override
         boolean execute(ApiClient api) {
-            return printStatus(sendToDevice(
-                    api,
-                    "PATCH",
-                    ApiClient.collectFields(
-                            "maxImportKw",
-                            importKw,
-                            "maxExportKw",
-                            exportKw,
-                            "minPowerKw",
-                            minPowerKw,
-                            "aggregatorId",
-                            aggregatorId)), "changed");
+            return printStatus(
+                    sendToDevice(
+                            api,
+                            "PATCH",
+                            ApiClient.collectFields(
+                                    "maxImportKw",
+                                    importKw,
+                                    "maxExportKw",
+                                    exportKw,
+                                    "minPowerKw",
+                                    minPowerKw,
+                                    "aggregatorId",
+                                    aggregatorId)),
+                    "changed");
         }
     }
 

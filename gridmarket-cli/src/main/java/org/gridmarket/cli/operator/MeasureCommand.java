@@ -1,7 +1,7 @@
 package org.gridmarket.cli.operator;
 
-import java.math.BigDecimal;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +39,8 @@ public final class MeasureCommand extends ApiCommand {
 
     @Override
     boolean execute(ApiClient api) {
-        String measuredTime = (time == null ? commandStart.readMarketTime(api) : Times.of(api).parsePast(time)).toString();
+        String measuredTime =
+                (time == null ? commandStart.readMarketTime(api) : Times.of(api).parsePast(time)).toString();
         List<Map<String, Object>> measurements = powerKwByMarketId.entrySet().stream()
                 .map(flow -> ApiClient.collectFields(
                         "marketId", flow.getKey(), "time", measuredTime, "powerKw", flow.getValue()))
@@ -55,12 +56,16 @@ public final class MeasureCommand extends ApiCommand {
         try {
             limits = api.get(ApiClient.formatPath("markets", marketId, "limits"));
         } catch (ApiException exception) {
-            printWarning("cannot compare the flow of market '" + marketId + "' with its rating: " + exception.getMessage());
+            printWarning(
+                    "cannot compare the flow of market '" + marketId + "' with its rating: " + exception.getMessage());
             return;
         }
-        BigDecimal ratingKw = limits.path("normalImportLimitKw").decimalValue().max(limits.path("normalExportLimitKw").decimalValue());
+        BigDecimal ratingKw = limits.path("normalImportLimitKw")
+                .decimalValue()
+                .max(limits.path("normalExportLimitKw").decimalValue());
         if (new BigDecimal(powerKw.trim()).abs().compareTo(ratingKw.multiply(BigDecimal.TEN)) > 0) {
-            printWarning(powerKw + " kW is over ten times the rating of market '" + marketId + "', " + ratingKw.stripTrailingZeros().toPlainString()
+            printWarning(powerKw + " kW is over ten times the rating of market '" + marketId + "', "
+                    + ratingKw.stripTrailingZeros().toPlainString()
                     + " kW; if the unit is wrong, send the correct measurement");
         }
     }

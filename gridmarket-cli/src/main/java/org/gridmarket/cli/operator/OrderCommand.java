@@ -113,7 +113,8 @@ public final class OrderCommand {
         Map<String, Object> createFields(ApiClient api, JsonNode device, long commandSequence) {
             JsonNode ratingKw = device.path(side == Side.BUY ? "maxImportKw" : "maxExportKw");
             if (ratingKw.decimalValue().signum() == 0 && terms.maxPowerKw == null) {
-                throw new InvalidInputException("device '" + device.path("deviceId").asText() + "' cannot "
+                throw new InvalidInputException("device '"
+                        + device.path("deviceId").asText() + "' cannot "
                         + (side == Side.BUY ? "buy, because its import" : "sell, because its export") + " rating is 0");
             }
             return terms.override(

@@ -1,12 +1,12 @@
 package org.gridmarket.cli.operator;
 
-import java.util.Objects;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.gridmarket.core.InvalidInputException;
 import org.jspecify.annotations.Nullable;

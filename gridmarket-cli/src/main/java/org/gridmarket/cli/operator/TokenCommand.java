@@ -1,7 +1,7 @@
 package org.gridmarket.cli.operator;
 
-import java.time.Instant;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +17,9 @@ import picocli.CommandLine.Parameters;
         subcommands = {TokenCommand.Create.class, TokenCommand.ListAll.class, TokenCommand.Revoke.class})
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class TokenCommand {
-    @Command(name = "create", description = "Creates a token and prints it. Only a repeat with its --idempotency-key prints it again.")
+    @Command(
+            name = "create",
+            description = "Creates a token and prints it. Only a repeat with its --idempotency-key prints it again.")
     static final class Create extends ChangeCommand {
         @Parameters(paramLabel = "NAME", description = "A unique name.")
         private String name;
@@ -67,14 +69,20 @@ public final class TokenCommand {
         @Option(
                 names = "--expires-at",
                 paramLabel = "TIME",
-                description =
-                        "The real time from which the token is refused (default: never). " + Times.FORMS)
+                description = "The real time from which the token is refused (default: never). " + Times.FORMS)
         private @Nullable String expiresAt;
 
         @Override
         boolean execute(ApiClient api) {
             Map<String, Object> token = ApiClient.collectFields(
-                    "name", name, "role", role, "deviceIdPrefixes", prefixes, "expiresAt", new Times(Instant::now).expand(expiresAt));
+                    "name",
+                    name,
+                    "role",
+                    role,
+                    "deviceIdPrefixes",
+                    prefixes,
+                    "expiresAt",
+                    new Times(Instant::now).expand(expiresAt));
             token.putAll(ApiClient.collectFields("aggregatorId", aggregatorId, "deviceQuota", deviceQuota));
             token.putAll(ApiClient.collectFields("serviceLevels", serviceLevels, "permissions", permissions));
             return printResponse(sendChange(api, "POST", "/v1/tokens", token, readControlVersion(api)));

@@ -58,8 +58,8 @@ public final class UploadCommands {
         @Option(
                 names = "--issued-at",
                 paramLabel = "TIME",
-                description =
-                        "The time of issue (default: now). A period keeps a value that was issued later. " + Times.FORMS)
+                description = "The time of issue (default: now). A period keeps a value that was issued later. "
+                        + Times.FORMS)
         private @Nullable String issueText;
 
         private @Nullable Instant issueTime;
@@ -102,8 +102,7 @@ public final class UploadCommands {
         }
 
         final JsonNode sendValues(ApiClient api, String market, String resource, String field, Object values) {
-            Object body = ApiClient.collectFields(
-                    field, values, "issuedAt", issueTime);
+            Object body = ApiClient.collectFields(field, values, "issuedAt", issueTime);
             String path = ApiClient.formatPath("markets", market, resource);
             try {
                 return sendChange(api, "POST", path, body, readMarketVersion(api, market));
@@ -119,9 +118,7 @@ public final class UploadCommands {
 
         private boolean uploadFile(GridClient client, Path path) throws InterruptedException {
             long marketMillis = Futures.await(client.getQueries().getClock()).readingMillis();
-            long issuedMillis = issueTime == null
-                    ? Operation.Publication.UPLOAD_TIME
-                    : issueTime.toEpochMilli();
+            long issuedMillis = issueTime == null ? Operation.Publication.UPLOAD_TIME : issueTime.toEpochMilli();
             Operation.Publication.checkNotFuture("--issued-at", issuedMillis, marketMillis);
             UploadFiles.Upload upload = readFile(openFiles(client, marketMillis), path, client);
             List<Operation.Publication> publications = upload.publications().stream()

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class ClusterLoadTest {
@@ -29,6 +32,22 @@ class ClusterLoadTest {
         assertThat(estimateCapacities(1000, List.of(createMachine(1, 0.05), createMachine(2, 0.2))))
                 .containsExactly(1, 1);
         assertThat(estimateCapacities(1000, List.of())).containsExactly(1, 1);
+    }
+
+    @Test
+    @ExpectedFailure("a quiet sample takes all machines as equal, and no earlier sample is stored")
+    void quietSampleKeepsAPlacementThatFitsTheMachines() {
+        List<MarketLoad> markets = IntStream.range(0, 11)
+                .mapToObj(index -> new MarketLoad("feeder-" + index, "group-" + index, index < 8 ? 1 : 2, 400, 0, 0))
+                .toList();
+        assertThat(RebalancePlanner.planMoves(markets, Map.of(1, 1.0, 2, 0.375), 0.05))
+                .isEmpty();
+
+        ClusterLoad quietLoad =
+                new ClusterLoad(Set.of(1, 2), markets, List.of(createMachine(1, 0.1), createMachine(2, 0.2)));
+
+        assertThat(RebalancePlanner.planMoves(markets, quietLoad.estimateCapacities(), 0.05))
+                .isEmpty();
     }
 
     private static MachineLoad createMachine(int shardId, double utilization) {

@@ -129,7 +129,9 @@ public final class Feeder implements Allocator {
     /** Takes the settlement and the archived devices of a retired feeder that has no other state left. */
     public void copyHistory(Feeder source) {
         book.ledger.copyClosedSlots(source.book.ledger);
-        Codec.copyState(source.deviceChanges.getHistories()::readOrWriteFields, deviceChanges.getHistories()::readOrWriteFields);
+        Codec.copyState(
+                source.deviceChanges.getHistories()::readOrWriteFields,
+                deviceChanges.getHistories()::readOrWriteFields);
         Codec.copyState(source.archive::readOrWriteFields, archive::readOrWriteFields);
     }
 

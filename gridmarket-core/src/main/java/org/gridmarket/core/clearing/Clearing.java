@@ -1,13 +1,13 @@
 package org.gridmarket.core.clearing;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.gridmarket.core.allowance.Allocator;
 import org.gridmarket.core.allowance.AllowanceState;
@@ -687,7 +687,8 @@ public final class Clearing implements Allocator {
         }
         if (codec.hasFieldsOf(5)) {
             for (String childId : codec.readOrWriteList(listDetachedChildIds(), "", codec::readOrWriteField)) {
-                headersByDetachedChildId.put(childId, codec.readOrWriteField(headersByDetachedChildId.getOrDefault(childId, new long[0])));
+                headersByDetachedChildId.put(
+                        childId, codec.readOrWriteField(headersByDetachedChildId.getOrDefault(childId, new long[0])));
             }
         }
         if (codec.hasFieldsOf(4)) {

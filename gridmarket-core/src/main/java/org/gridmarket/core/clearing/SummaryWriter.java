@@ -1,7 +1,7 @@
 package org.gridmarket.core.clearing;
 
-import java.util.Collection;
 import java.util.Arrays;
+import java.util.Collection;
 import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Capacity;
 import org.gridmarket.core.allowance.Curve;

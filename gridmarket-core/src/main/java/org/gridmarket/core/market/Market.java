@@ -150,7 +150,9 @@ final class Market {
         ((Feeder) copy.allocator).copyHistory((Feeder) allocator);
         Codec.copyState(operatorState::readOrWriteFields, copy.operatorState::readOrWriteFields);
         copy.allowanceState.getLink().copyFinalSummary(allowanceState.getLink());
-        copy.allowanceState.getCapacity().raiseVersion(allowanceState.getCapacity().getRequestedVersion());
+        copy.allowanceState
+                .getCapacity()
+                .raiseVersion(allowanceState.getCapacity().getRequestedVersion());
         copy.retirementMillis = retirementMillis;
         copy.open = true;
         return copy;
@@ -560,7 +562,8 @@ final class Market {
     /** Includes the retired children that have no link any more. */
     List<String> listAllChildIds() {
         return allocator instanceof Clearing clearing
-                ? Stream.concat(clearing.listChildIds().stream(), clearing.listDetachedChildIds().stream()).toList()
+                ? Stream.concat(clearing.listChildIds().stream(), clearing.listDetachedChildIds().stream())
+                        .toList()
                 : List.of();
     }
 
@@ -833,14 +836,18 @@ final class Market {
         List<String> ancestorIds = reader.readOrWriteList(List.of(), "", reader::readOrWriteField);
         String parentId = ancestorIds.isEmpty() ? null : ancestorIds.get(ancestorIds.size() - 1);
         DeviceBound bound = limits.length == 2 ? DeviceBound.NONE : new DeviceBound(limits[2], limits[3]);
-        Market market =
-                new Market(new NetworkNode(id, parentId, kind, limits[0], limits[1], bound), ancestorIds, context, reader.hasFieldsOf(5) && reader.readOrWriteField(false));
+        Market market = new Market(
+                new NetworkNode(id, parentId, kind, limits[0], limits[1], bound),
+                ancestorIds,
+                context,
+                reader.hasFieldsOf(5) && reader.readOrWriteField(false));
         market.readOrWriteState(reader);
         if (!reader.hasFieldsOf(4)) {
             market.completeUpgrade(reader, context.clock.getMarketMillis());
         }
         if (!reader.hasFieldsOf(5)) {
-            market.retirementMillis = market.allowanceState.isRetired() ? context.clock.getMarketMillis() : Long.MAX_VALUE;
+            market.retirementMillis =
+                    market.allowanceState.isRetired() ? context.clock.getMarketMillis() : Long.MAX_VALUE;
             market.reportOutages();
             if (market.getSwitches().getOwnSwitch() != null
                     && !market.getSwitches().isTransferred()) {

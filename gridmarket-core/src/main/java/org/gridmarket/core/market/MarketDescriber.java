@@ -185,7 +185,8 @@ final class MarketDescriber {
             if (flowWatts > 0) {
                 long limitWatts = capacity.getRowLimitWatts(row);
                 if (limitWatts == 0 && Horizon.toSlot(row) > 0 && allocator.getPosition(row) <= 0) {
-                    // The base load in a planned outage is disconnected. It would outrank every market that is full now.
+                    // The base load in a planned outage is disconnected. It would outrank every market that is full
+                    // now.
                     continue;
                 }
                 peakPermille = Math.max(
@@ -210,7 +211,9 @@ final class MarketDescriber {
                 capacity.getMarginWatts(),
                 shortfalls,
                 Ledger.readReportedTotals(link).plus(market.getCorrections().getTotals()),
-                market.isDetached() ? horizon.getStartMillis(0) : link.getOutgoingHeader(Summary.Header.FINAL_SECOND) * 1000,
+                market.isDetached()
+                        ? horizon.getStartMillis(0)
+                        : link.getOutgoingHeader(Summary.Header.FINAL_SECOND) * 1000,
                 IntStream.range(0, horizon.getSlotCount())
                         .mapToObj(this::describeSlot)
                         .toList(),

@@ -87,7 +87,8 @@ final class MarketRegistry {
             int slotCount = market.getAllowanceState().getHorizon().getSlotCount();
             if (!market.isDetached()) {
                 feeder.getSupply()
-                    .join(positionsByRootId.computeIfAbsent(market.getRootId(), id -> new SupplyPosition(slotCount)));
+                        .join(positionsByRootId.computeIfAbsent(
+                                market.getRootId(), id -> new SupplyPosition(slotCount)));
             }
         } else {
             parentCount++;
@@ -156,7 +157,9 @@ final class MarketRegistry {
                 .filter(market -> market.isFeeder() && !market.isDetached())
                 .forEach(market -> feedersByRootId.put(market.getRootId(), new ArrayList<>()));
         for (Market market : listParentsFirst()) {
-            if (market.getAllocator() instanceof Feeder feeder && !market.isDetached() && feedersByRootId.containsKey(market.getRootId())) {
+            if (market.getAllocator() instanceof Feeder feeder
+                    && !market.isDetached()
+                    && feedersByRootId.containsKey(market.getRootId())) {
                 feedersByRootId.get(market.getRootId()).add(feeder.getSupply());
             }
         }

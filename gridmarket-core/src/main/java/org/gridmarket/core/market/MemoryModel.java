@@ -167,7 +167,9 @@ public final class MemoryModel {
                             .sum();
         }
         DeviceTable devices = feeder.getDevices();
-        return (market.isDetached() ? MARKET_BYTES + Market.DETACHED_SLOT_COUNT * SLOT_BYTES.perMarket : estimateMarketBytes(parameters, 0))
+        return (market.isDetached()
+                        ? MARKET_BYTES + Market.DETACHED_SLOT_COUNT * SLOT_BYTES.perMarket
+                        : estimateMarketBytes(parameters, 0))
                 + feeder.getQueries().estimateBookBytes()
                 + FILL_BYTES * feeder.getQueries().estimateFutureFillCount()
                 + forecastBytes

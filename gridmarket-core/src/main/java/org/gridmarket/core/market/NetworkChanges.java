@@ -1,8 +1,8 @@
 package org.gridmarket.core.market;
 
-import org.gridmarket.core.allowance.RetirementPhase;
 import java.util.Objects;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.core.allowance.RetirementPhase;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.network.DeviceBound;
@@ -57,8 +57,11 @@ final class NetworkChanges {
                 feeder.getEnrolment().setRemoved(device, true);
             }
         }
-        market.getAllowanceState().getLink().setOutgoingHeader(Summary.Header.RETIRED, RetirementPhase.RETIRED.ordinal());
-        market.retirementMillis = market.getAllowanceState().getHorizon().getClock().getMarketMillis();
+        market.getAllowanceState()
+                .getLink()
+                .setOutgoingHeader(Summary.Header.RETIRED, RetirementPhase.RETIRED.ordinal());
+        market.retirementMillis =
+                market.getAllowanceState().getHorizon().getClock().getMarketMillis();
         market.getAllowanceState().getCapacity().clearBaseLoad();
         market.applyForecastChange(CauseKind.BASE_LOAD);
     }

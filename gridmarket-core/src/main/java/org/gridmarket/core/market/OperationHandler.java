@@ -133,7 +133,9 @@ final class OperationHandler {
     private void confirmChildren(Market parent, List<String> childIds) {
         if (parent.mayLackChildren) {
             List<String> knownIds = parent.listAllChildIds();
-            addChildren(parent, childIds.stream().filter(id -> !knownIds.contains(id)).toList());
+            addChildren(
+                    parent,
+                    childIds.stream().filter(id -> !knownIds.contains(id)).toList());
             markets.updateLinks(parent);
             parent.mayLackChildren = false;
             parent.getAllocator().recomputeAllSlots();

@@ -1,14 +1,14 @@
 package org.gridmarket.core.market;
 
-import org.gridmarket.core.config.Parameter;
-import java.util.concurrent.TimeUnit;
 import java.util.Objects;
+import org.gridmarket.core.Units;
 import org.gridmarket.core.allowance.Link;
 import org.gridmarket.core.allowance.RetirementPhase;
 import org.gridmarket.core.allowance.Summary;
 import org.gridmarket.core.allowance.Update;
 import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.clearing.Clearing;
+import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.order.CauseKind;
 
 /**
@@ -29,7 +29,7 @@ final class RetiredFeeders {
     /** Takes the steps of {@code market} that need no message. */
     void advanceRetirement(Market market) {
         // The slots that were open at the retirement must close first.
-        long horizonMillis = TimeUnit.HOURS.toMillis(context.rules.get(Parameter.HORIZON_HOURS));
+        long horizonMillis = 1000L * Units.SECONDS_PER_HOUR * context.rules.get(Parameter.HORIZON_HOURS);
         if (context.clock.getMarketMillis() - market.retirementMillis < horizonMillis
                 || !(market.getAllocator() instanceof Feeder feeder)
                 || market.getAllowanceState().isRoot()) {
@@ -41,7 +41,9 @@ final class RetiredFeeders {
             link.setOutgoingHeader(Summary.Header.RETIRED, RetirementPhase.SETTLED.ordinal());
         }
         Market parent = markets.find(Objects.requireNonNull(market.getNode().parentId()));
-        if (parent != null && getPhase(market) != RetirementPhase.RETIRED && feeder.getDevices().getDeviceCount() == 0) {
+        if (parent != null
+                && getPhase(market) != RetirementPhase.RETIRED
+                && feeder.getDevices().getDeviceCount() == 0) {
             // Both ends are here, so the notices need no network.
             receiveNotice(parent, market.getNode().id(), market.createRetirementNotice(/* hasTotals= */ true));
             if (parent.findLink(market.getNode().id()) == null) {
@@ -58,7 +60,11 @@ final class RetiredFeeders {
         return !market.isRecovering()
                 && market.getAllowanceState().getUnconfirmedEpoch() == 0
                 && !market.hasPendingChange()
-                && market.getAllowanceState().getLink().getPeriodReport().accounts().isEmpty()
+                && market.getAllowanceState()
+                        .getLink()
+                        .getPeriodReport()
+                        .accounts()
+                        .isEmpty()
                 && feeder.getDevices().getDeviceCount() == 0
                 && !feeder.getLedger().hasOpenPostings()
                 && !feeder.getSupply().hasOwnLoad();
@@ -91,12 +97,16 @@ final class RetiredFeeders {
     private void receiveNotice(Market parent, String childId, Update update) {
         Link link = parent.findLink(childId);
         Clearing clearing = (Clearing) parent.getAllocator();
-        if (link == null ? clearing.isDetachedChild(childId) || parent.getSwitches().isFormerChild(childId) : link.hasReceivedLaterThan(update)) {
+        if (link == null
+                ? clearing.isDetachedChild(childId) || parent.getSwitches().isFormerChild(childId)
+                : link.hasReceivedLaterThan(update)) {
             return;
         }
         parent.prepareForChange();
         Market child = markets.find(childId);
-        if (child != null && link != null && parent.getNode().id().equals(child.getNode().parentId())) {
+        if (child != null
+                && link != null
+                && parent.getNode().id().equals(child.getNode().parentId())) {
             child.prepareForChange();
             child.setLocalPeer(child.getAllowanceState().getLink(), null, link);
         }

@@ -1,6 +1,5 @@
 package org.gridmarket.core.settlement;
 
-import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -14,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.Link;

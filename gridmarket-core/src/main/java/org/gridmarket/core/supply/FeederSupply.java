@@ -1,10 +1,10 @@
 package org.gridmarket.core.supply;
 
-import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.AllowanceState;
 import org.gridmarket.core.allowance.Link;
@@ -185,7 +185,8 @@ public final class FeederSupply {
 
     /** Returns whether the feeder bears load that no parent has transferred to it, and so none could divide again. */
     public boolean hasOwnLoad() {
-        return IntStream.range(0, horizon.getSlotCount()).anyMatch(slot -> allowanceState.getNetImportWh(slot) != offsetsWh[slot]);
+        return IntStream.range(0, horizon.getSlotCount())
+                .anyMatch(slot -> allowanceState.getNetImportWh(slot) != offsetsWh[slot]);
     }
 
     private long getLoadWh(int slot) {

@@ -45,7 +45,8 @@ public final class Horizon {
         this.rules = rules;
         this.clock = clock;
         slotSeconds = rules.get(Parameter.SLOT_MINUTES) * 60;
-        slotCount = Math.min(maxSlotCount, rules.get(Parameter.HORIZON_HOURS) * Units.SECONDS_PER_HOUR / slotSeconds + 1);
+        slotCount =
+                Math.min(maxSlotCount, rules.get(Parameter.HORIZON_HOURS) * Units.SECONDS_PER_HOUR / slotSeconds + 1);
         review();
     }
 

@@ -125,6 +125,23 @@ class ForcedReleaseTest {
         grid.finishAudit();
     }
 
+    @Test
+    void retirementRefundsADeviceThatItsOwnerHadOnceRemoved() {
+        grid = GridBuilder.describeTree(100_000, 100_000, 100_000).build();
+        grid.apply(new Operation.RemoveDevices("left", List.of("a"), true));
+        grid.enrolDevice(TestGrid.createDevice("a", "left"));
+        grid.setPrice("gsp", 1, HIGH_PRICE);
+        grid.runPriceRounds();
+        placeAndFill("a", buy(2000));
+        grid.setPrice("gsp", 1, LOW_PRICE);
+        grid.runPriceRounds();
+
+        grid.apply(new Operation.RetireMarket("left", true));
+        grid.runPriceRounds();
+
+        assertThat(sumAmounts("a")).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"export", "sibling", "cousin"})
     void deviceThatTheOperatorRemovesPaysNothingForDependentFills(String feederId) {

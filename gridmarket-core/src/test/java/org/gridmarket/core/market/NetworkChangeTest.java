@@ -76,7 +76,9 @@ class NetworkChangeTest {
     @Test
     @ExpectedFailure("a retired substation stays a child of its parent, with its slots and its heartbeat")
     void retiredSubstationSendsNothingOnceItsSlotsHaveClosed() {
-        TestGrid grid = GridBuilder.describeTree(100_000, 100_000, 100_000).assignShards(4).build();
+        TestGrid grid = GridBuilder.describeTree(100_000, 100_000, 100_000)
+                .assignShards(4)
+                .build();
         for (String marketId : List.of("left", "right", "substation")) {
             grid.apply(new Operation.RetireMarket(marketId, false));
             grid.runPriceRounds();

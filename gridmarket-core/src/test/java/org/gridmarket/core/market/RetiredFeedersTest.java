@@ -1,6 +1,5 @@
 package org.gridmarket.core.market;
 
-import org.gridmarket.core.config.Parameter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 import static org.gridmarket.core.fixture.TestOrder.buy;
@@ -13,6 +12,7 @@ import java.util.stream.Stream;
 import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.audit.TreeAudit;
 import org.gridmarket.core.audit.Violations;
+import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.Recoveries;
 import org.gridmarket.core.fixture.Snapshots;
@@ -38,7 +38,8 @@ class RetiredFeedersTest {
                 .set(Parameter.HORIZON_HOURS, 12)
                 .assignShards(shardCount)
                 .build();
-        grid.publishSupply("gsp", toSlotMillis(0), toSlotMillis(72), new Tranche(5000, 4000), new Tranche(30_000, 90_000));
+        grid.publishSupply(
+                "gsp", toSlotMillis(0), toSlotMillis(72), new Tranche(5000, 4000), new Tranche(30_000, 90_000));
         grid.runPriceRounds();
         grid.place("a", buy(3000).withSlots(1, 1));
         grid.place("b", buy(1000).withSlots(5, 5));
@@ -60,8 +61,11 @@ class RetiredFeedersTest {
                 .containsExactly(2000L * 5000);
 
         TreeAudit audit = new TreeAudit();
-        grid.getShards().forEach(shard -> audit.addShard(
-                grid.getShards().indexOf(shard), shard.getEngine().getQueries().listTreeNodes(), List.of()));
+        grid.getShards()
+                .forEach(shard -> audit.addShard(
+                        grid.getShards().indexOf(shard),
+                        shard.getEngine().getQueries().listTreeNodes(),
+                        List.of()));
         Violations violations = new Violations();
         audit.check(violations);
         assertThat(violations.listExamples()).isEmpty();
@@ -89,12 +93,14 @@ class RetiredFeedersTest {
         assertThat(money.charged()).isPositive();
         assertThat(grid.getMarket("left").money()).isEqualTo(money);
         assertThat(grid.getMarket("gsp").money()).isEqualTo(rootMoney);
-        assertThat(grid.getQueries("left").listLedgerRows("left", 0, InputBounds.MAX_TIME_MILLIS)).isEqualTo(rows);
+        assertThat(grid.getQueries("left").listLedgerRows("left", 0, InputBounds.MAX_TIME_MILLIS))
+                .isEqualTo(rows);
         assertThat(grid.getDevice("a")).isEqualTo(device);
         assertThat(grid.getMarket("left").overview())
                 .matches(overview -> overview.retired() && overview.quoting() && !overview.cutOff());
         assertThat(grid.getMarket("gsp").finalBeforeMillis()).isGreaterThanOrEqualTo(toSlotMillis(DETACHED_SLOT - 2));
-        assertThat(grid.place("a", buy(1000).withSlots(40, 40)).refusalReason()).isEqualTo(RefusalReason.DEVICE_REMOVED);
+        assertThat(grid.place("a", buy(1000).withSlots(40, 40)).refusalReason())
+                .isEqualTo(RefusalReason.DEVICE_REMOVED);
         assertSiblingTradesExactly(grid, 40);
         grid.advanceThroughGates(43);
         grid.finishAudit();
@@ -108,7 +114,9 @@ class RetiredFeedersTest {
         grid.apply(new Operation.RetireMarket("left", true));
         grid.advanceThroughGates(RETIREMENT_SLOT + 20);
         Random random = new Random(seed);
-        grid.getNetwork().setPolicy(message -> random.ints(random.nextInt(3), 0, 20).boxed().toList());
+        grid.getNetwork()
+                .setPolicy(
+                        message -> random.ints(random.nextInt(3), 0, 20).boxed().toList());
 
         for (int slot = RETIREMENT_SLOT + 21; slot <= DETACHED_SLOT; slot++) {
             grid.advanceThroughGates(slot);
@@ -147,15 +155,20 @@ class RetiredFeedersTest {
         grid.applyInput(shard, Recoveries::beginConfirmedRecovery);
         for (int round = 0; round < 3; round++) {
             for (TestShard other : grid.getShards()) {
-                other.getEngine().getQueries().listUnconfirmedParentIds().forEach(parentId -> grid.apply(
-                        new Operation.ConfirmChildren(parentId, parentId.equals("gsp") ? List.of("substation") : List.of("left", "right"))));
+                other.getEngine()
+                        .getQueries()
+                        .listUnconfirmedParentIds()
+                        .forEach(parentId -> grid.apply(new Operation.ConfirmChildren(
+                                parentId, parentId.equals("gsp") ? List.of("substation") : List.of("left", "right"))));
             }
             grid.runTicks(60);
         }
 
-        assertThat(grid.getShards()).allMatch(other -> other.getEngine().getQueries().countRecoveringMarkets() == 0);
+        assertThat(grid.getShards())
+                .allMatch(other -> other.getEngine().getQueries().countRecoveringMarkets() == 0);
         assertThat(isDetached(grid)).isEqualTo(slotCount > 0 || !marketId.equals("left"));
-        assertThat(grid.getMarket("substation").money()).isEqualTo(grid.getMarket("left").money());
+        assertThat(grid.getMarket("substation").money())
+                .isEqualTo(grid.getMarket("left").money());
         assertSiblingTradesExactly(grid, 40);
     }
 }

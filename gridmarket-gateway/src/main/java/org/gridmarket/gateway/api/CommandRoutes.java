@@ -1,19 +1,16 @@
 package org.gridmarket.gateway.api;
 
-import org.gridmarket.protocol.access.Tokens;
-import org.gridmarket.protocol.access.Caller;
-import org.gridmarket.core.order.OrderTerms;
-import org.gridmarket.client.ClientException;
-import java.util.Locale;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpMethod;
 import org.eclipse.jetty.http.HttpStatus;
+import org.gridmarket.client.ClientException;
 import org.gridmarket.client.CommandResult;
 import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
@@ -21,6 +18,7 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceEvent;
+import org.gridmarket.core.order.OrderTerms;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.gateway.http.Failures;
 import org.gridmarket.gateway.http.Field;
@@ -29,6 +27,8 @@ import org.gridmarket.gateway.http.HttpException;
 import org.gridmarket.gateway.http.Request;
 import org.gridmarket.gateway.http.Response;
 import org.gridmarket.protocol.WireLimits;
+import org.gridmarket.protocol.access.Caller;
+import org.gridmarket.protocol.access.Tokens;
 import org.jspecify.annotations.Nullable;
 
 /** Places, amends and cancels orders. */
@@ -124,7 +124,8 @@ final class CommandRoutes {
                 command.action() == Action.AMEND && !body.get("side").isPresent()
                         ? amendOnSameSide(client, command, RequestBodies.readCommand(deviceId, body, Side.SELL))
                         : sendCommand(client, command, feederId);
-        return result.thenApply(outcome -> Response.json(EventJson.of(getDecision(request.requireCaller(), command, outcome))));
+        return result.thenApply(
+                outcome -> Response.json(EventJson.of(getDecision(request.requireCaller(), command, outcome))));
     }
 
     /** Without {@code feederId}, the client asks every shard for a device that is not in its cache. */
@@ -178,8 +179,10 @@ final class CommandRoutes {
         }
         if (result instanceof CommandResult.Failed failed) {
             OrderTerms terms = command.terms();
-            if (failed.exception().getKind() == ClientException.Kind.PERMISSION_DENIED && terms != null
-                    && caller.token().getServiceLevelsCount() > 0 && !Tokens.listServiceLevels(caller.token()).contains(terms.serviceLevel())) {
+            if (failed.exception().getKind() == ClientException.Kind.PERMISSION_DENIED
+                    && terms != null
+                    && caller.token().getServiceLevelsCount() > 0
+                    && !Tokens.listServiceLevels(caller.token()).contains(terms.serviceLevel())) {
                 throw HttpException.permissionDenied("token '" + caller.name() + "' may not order the service level "
                         + terms.serviceLevel().name().toLowerCase(Locale.ROOT));
             }

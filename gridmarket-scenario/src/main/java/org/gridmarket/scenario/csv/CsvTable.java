@@ -63,10 +63,11 @@ public final class CsvTable implements AutoCloseable {
                 .filter(column -> header.findColumn(column) < 0)
                 .toList();
         if (!missing.isEmpty()) {
-            throw new InvalidInputException(
-                    file + ", row " + header.lineNumber() + ": the header has no column " + String.join(", ", missing)
+            throw new InvalidInputException(file + ", row " + header.lineNumber() + ": the header has no column "
+                    + String.join(", ", missing)
                     + header.labels().stream()
-                            .filter(label -> missing.stream().anyMatch(column -> isSameColumn(label.replaceFirst("[(\\[].*", ""), column)))
+                            .filter(label -> missing.stream()
+                                    .anyMatch(column -> isSameColumn(label.replaceFirst("[(\\[].*", ""), column)))
                             .findFirst()
                             .map(label -> "; this file takes no zone or unit in a name such as '" + label
                                     + "', so rename it, and give times in UTC or with an offset")

@@ -102,12 +102,14 @@ public final class PriceImporter {
             });
         }
         if (times.getCount() == 0
-                && scenario.getTimedOperations().stream().anyMatch(entry -> entry.operation() instanceof Operation.PublishSupply)) {
+                && scenario.getTimedOperations().stream()
+                        .anyMatch(entry -> entry.operation() instanceof Operation.PublishSupply)) {
             times.accept(scenario.getStartMillis());
             times.accept(scenario.getEndMillis());
         }
         if (times.getCount() == 0) {
-            throw new InvalidInputException("the scenario has no orders, base load or supply, so its dates are unknown");
+            throw new InvalidInputException(
+                    "the scenario has no orders, base load or supply, so its dates are unknown");
         }
         return times;
     }

@@ -54,8 +54,9 @@ final class SimBenchReader {
     static PowerModel readModel(Path directory, @Nullable Path generationProfiles, Consumer<String> notes) {
         SimBenchReader reader = new SimBenchReader(directory, generationProfiles, notes);
         if (!Files.exists(reader.findTable("Node"))) {
-            throw new InvalidInputException(directory
-                    + ": Node.csv does not exist; the supported formats are a directory of SimBench tables and a pandapower JSON file");
+            throw new InvalidInputException(
+                    directory
+                            + ": Node.csv does not exist; the supported formats are a directory of SimBench tables and a pandapower JSON file");
         }
         reader.readBuses();
         reader.readLines();
