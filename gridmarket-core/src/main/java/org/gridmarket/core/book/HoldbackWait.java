@@ -141,7 +141,7 @@ final class HoldbackWait {
                     && rowCost <= orders.getMaxCost(order)
                     && book.allowanceState.isOpen(row)) {
                 long freeWatts = countsGrants ? getReachableWatts(row) : book.availability.getFreeWatts(row);
-                long watts = countsGrants
+                long watts = freeWatts > book.availability.getFreeWatts(row)
                         ? IntegerMath.clamp(
                                 book.scratch.homeBookings.getMaxWatts(slot) - getBookedWatts(slot),
                                 0,
