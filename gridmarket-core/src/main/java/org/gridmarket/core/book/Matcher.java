@@ -372,9 +372,7 @@ final class Matcher {
         if (shardWh >= availableWh || evaluator.namesQuote()) {
             return 0;
         }
-        int row = getSegmentRow(order);
-        long maxCost = (long) orders.getMaxCost(order) - book.maker.computeNetRent(row, availableWh - 1);
-        long energyWh = Math.min(availableWh, book.energy.estimateTreeDepthWh(row, maxCost)) - shardWh;
+        long energyWh = estimateTreeDepthWh(order, availableWh) - shardWh;
         return energyWh <= 0 || book.depthRequests.hasRequest(order, segments.getSlot()) ? 0 : energyWh;
     }
 
@@ -561,10 +559,29 @@ final class Matcher {
                 maxWh, Units.computeEnergyWh(maxWatts, segments.getSeconds(segment)) - segments.getHeldWh(segment));
     }
 
+    /** A limit price must also hold on the tree's curve. Otherwise the order would take the rebate of the trade that has moved its shard's price. */
     private long limitByCost(int order, long energyWh) {
-        return energyWh <= 0
-                ? 0
-                : book.maker.limitByCost(getSegmentRow(order), energyWh, evaluator.getMaxCost(segments.getSlot()));
+        if (energyWh <= 0) {
+            return 0;
+        }
+        int row = getSegmentRow(order);
+        long shardWh = book.maker.limitByCost(row, energyWh, evaluator.getMaxCost(segments.getSlot()));
+        if (!orders.hasLimitPrice(order) || evaluator.namesQuote() || !book.energy.hasTransientPrice(row)) {
+            return shardWh;
+        }
+        long treeWh = estimateTreeDepthWh(order, energyWh);
+        if (treeWh < shardWh) {
+            // The tree's price can improve without a change of the shard's.
+            book.markWindowImproved(order, ScanPriority.PROMPT);
+        }
+        return Math.min(shardWh, treeWh);
+    }
+
+    /** Returns how much of {@code energyWh} the tree has within the order's limit price, or 0 unless the round is quiet. */
+    private long estimateTreeDepthWh(int order, long energyWh) {
+        int row = getSegmentRow(order);
+        long maxCost = (long) orders.getMaxCost(order) - book.maker.computeNetRent(row, energyWh - 1);
+        return Math.min(energyWh, book.energy.estimateTreeDepthWh(row, maxCost));
     }
 
     private int getSegmentRow(int order) {

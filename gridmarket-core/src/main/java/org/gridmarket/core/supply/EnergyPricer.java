@@ -95,6 +95,17 @@ public final class EnergyPricer {
         return depthWh;
     }
 
+    /** Returns whether an opposite trade that no round has passed on yet may have given the row a better price than the tree has. */
+    public boolean hasTransientPrice(int row) {
+        return findRebatingRound(row) != null
+                && allowanceState.canReachRoot()
+                && supply.getPosition()
+                                .getTurnoverWh(
+                                        toEpochSlot(row),
+                                        Horizon.toDirection(row).getOpposite())
+                        > 0;
+    }
+
     /** Like {@link #computeAmount}, less the expected rebate. */
     private long computeExpectedAmount(int row, long energyWh) {
         Round round = findRebatingRound(row);

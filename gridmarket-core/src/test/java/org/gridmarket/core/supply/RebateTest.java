@@ -241,6 +241,27 @@ class RebateTest {
     }
 
     @Test
+    void queuedLimitOrderDoesNotFillAtAPriceThatOnlyItsShardHas() {
+        grid.place("b", sell(3000).withLimitPrice(HIGH_PRICE));
+        buyAcrossTheEdge(1);
+        grid.runPriceRounds();
+
+        assertThat(grid.sumEnergyWh("b")).isZero();
+        assertThat(sumAmounts(grid, "a")).isEqualTo(TREE_AMOUNT);
+    }
+
+    @Test
+    void queuedLimitOrderFillsOnceTheTreeHasItsPrice() {
+        grid.place("b", sell(3000).withLimitPrice(HIGH_PRICE));
+        buyAcrossTheEdge(1);
+        grid.runTicks(1);
+        grid.place("c", buy(3000));
+        grid.runTicks(40);
+
+        assertThat(grid.sumEnergyWh("b")).isCloseTo(-2000, within(5L));
+    }
+
+    @Test
     void claimMovesWithItsFeeder() {
         buyAcrossTheEdge(1);
         grid.moveMarket("left", grid.getShard("gsp"));

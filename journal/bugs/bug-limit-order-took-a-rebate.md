@@ -1,0 +1,6 @@
+# A queued limit order took a lone trade's rebate
+
+- **Found by:** A tester, in 13 of 454 lone commands on idle trees. A buy paid £2.65 instead of £0.65.
+- **Cause:** The buy crossed its shard's edge, and a queued sell filled at that price before the round. The shard's load was then back inside the tranche, so the round saved nothing. On one shard the sell never fills.
+- **Fix:** In a quiet round, after an opposite trade on its shard, a limit order fills only what the tree's estimated curve has within its limit. It is served again in each tick until the round has passed.
+- **Test:** `RebateTest.queuedLimitOrderDoesNotFillAtAPriceThatOnlyItsShardHas`, which fails without the fix, and `queuedLimitOrderFillsOnceTheTreeHasItsPrice`.
