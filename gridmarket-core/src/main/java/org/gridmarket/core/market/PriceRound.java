@@ -31,6 +31,7 @@ final class PriceRound {
     private final ShardContext context;
     private final ShardClock clock;
     private final MarketRegistry markets;
+    private final DeviceRegistry devices;
     private final RetiredFeeders retiredFeeders;
     private int finishedPhaseCount;
     private long lastTickMarketMillis;
@@ -42,6 +43,7 @@ final class PriceRound {
         this.context = context;
         this.markets = markets;
         clock = context.clock;
+        devices = new DeviceRegistry(markets);
         retiredFeeders = new RetiredFeeders(context, markets);
     }
 
@@ -101,7 +103,7 @@ final class PriceRound {
         if (feederCount > 0) {
             // No other work waits for this, so one feeder in each tick is enough.
             int index = markets.getParentCount() + Math.floorMod(clock.getQuoteVersion(), feederCount);
-            new DeviceRegistry(markets).archiveRemovedDevices(parentsFirst[index]);
+            devices.archiveRemovedDevices(parentsFirst[index]);
         }
         for (Market market : parentsFirst) {
             retiredFeeders.advanceRetirement(market);
