@@ -54,14 +54,17 @@ final class FeederSwitches {
 
     /** Must run in each tick. Each feeder that awaits a transfer has a reservation at its old parent. */
     static void pauseRelief(MarketRegistry markets) {
-        Arrays.stream(markets.listParentsFirst(), 0, markets.getParentCount())
-                .filter(ancestor -> ancestor.getSwitches().hasReservations())
-                .flatMap(ancestor -> ancestor.getSwitches().listReservedFeederIds().stream())
-                .map(markets::find)
-                .filter(Objects::nonNull)
-                .map(feeder -> findAwaitedTransfer(markets, feeder))
-                .filter(Objects::nonNull)
-                .forEach(FeederTransfer::pauseRelief);
+        for (int index = 0; index < markets.getParentCount(); index++) {
+            SwitchState switches = markets.listParentsFirst()[index].getSwitches();
+            if (switches.hasReservations()) {
+                switches.listReservedFeederIds().stream()
+                        .map(markets::find)
+                        .filter(Objects::nonNull)
+                        .map(feeder -> findAwaitedTransfer(markets, feeder))
+                        .filter(Objects::nonNull)
+                        .forEach(FeederTransfer::pauseRelief);
+            }
+        }
     }
 
     private static @Nullable FeederTransfer findAwaitedTransfer(MarketRegistry markets, Market feeder) {
