@@ -178,6 +178,7 @@ final class CommandHandler {
 
     /** Cancels an order of a removed device. No command is decided, so the event is a release. */
     void cancelForRemoval(int order) {
+        book.reliefReservations.markChanged(order);
         applyTerms(order, null, true, 0, () -> true);
         scheduleUpdater.commit(order);
         scheduleUpdater.emit(order, EventType.RELEASED, null);
@@ -208,7 +209,6 @@ final class CommandHandler {
             boolean isRevision,
             long oldAdvanceLimitWh,
             BooleanSupplier mayRelease) {
-        book.reliefReservations.markChanged(order);
         book.depthRequests.removeRequests(order);
         scheduleUpdater.begin(order);
         long oldClaimedWh = isRevision ? book.policy.beginRevision(order) : 0;
@@ -239,6 +239,7 @@ final class CommandHandler {
     private void accept(int order, Command command, long oldAdvanceLimitWh, long quotedAdvanceLimitWh) {
         OrderTerms terms = command.terms();
         book.scratch.homeBookings.setInCommand(true);
+        book.reliefReservations.markChanged(order);
         applyTerms(order, terms, command.action() != Action.PLACE, oldAdvanceLimitWh, () -> true);
         if (!book.horizon.getClock().isCurrentQuoteValid()) {
             book.markWindowImproved(order, ScanPriority.PROMPT);

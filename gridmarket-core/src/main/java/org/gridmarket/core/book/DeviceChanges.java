@@ -152,6 +152,9 @@ public final class DeviceChanges {
                 if (orders.getMinWatts(order) > oldMinWatts) {
                     sideKeys.add(book.ratingChanges.toKey(order));
                 }
+                if (ratingWatts < oldRatingWatts || orders.getMinWatts(order) > oldMinWatts) {
+                    book.reliefReservations.markChanged(order);
+                }
                 commitReleases(order);
             }
         }

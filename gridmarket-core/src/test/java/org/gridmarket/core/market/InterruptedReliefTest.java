@@ -339,6 +339,23 @@ class InterruptedReliefTest {
         assertThat(chargedCount).as("timings with a charge").isPositive();
     }
 
+    /** The cancel of "a" frees headroom, which a buyer that had lost its commitment would book instead of the relief. */
+    @Test
+    void higherRatingWithdrawsNoCommitment() {
+        for (int tickCount = 1; tickCount <= ROUND_TICK_COUNT; tickCount++) {
+            TestGrid grid = createCongestedTree();
+            offerRelief(grid, MarketShard.TICK_MILLIS);
+            grid.runTicks(tickCount);
+            grid.apply(new Operation.ChangeDevice("left", "buyer", 11_000L, null, null, null));
+            grid.cancel("a");
+            grid.runTicks(40);
+
+            assertThat(grid.listEvents("buyer").stream().flatMap(event -> event.changes().stream()))
+                    .as("tickCount %d", tickCount)
+                    .allMatch(change -> change.kind() == FillKind.FILL);
+        }
+    }
+
     /** The supply price falls to 0 around the cancel, so the reversal of the sold energy loses all of its price. */
     @Test
     void unfundedPremiumShowsWhatNewSupplyAddsAboveTheStatedMaximum() {
