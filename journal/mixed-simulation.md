@@ -158,6 +158,7 @@ Later failures were all traced. The third column has the features that were adde
 | `TERMINATION` | 12,301,628 | | Opposite trades advanced by 15 W, which the check counts apart. It took a rebate for the undoing of a trade |
 | `FEEDER_CURTAILMENT_ORDER` | 13,001,861 | The same four | [Fixed](bugs/bug-gold-made-room-beside-silver.md) |
 | `CURTAILMENT_SCOPE` | 13,300,817 | | The check was wrong. An order booked the limit's slot before its feeder had heard of the limit |
+| `LEVEL_ORDER` | 13,202,055 | | [Fixed](bugs/bug-gold-left-no-room-for-gold.md) |
 
 Seeds 8,605,898 and 8,501,524, and the ten untraced seeds of order, progress and termination on `4b49c89b`, pass on `5d8eab6e`. Later rules change their inputs' effects, so that proves no fix.
 

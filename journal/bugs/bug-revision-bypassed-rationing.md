@@ -29,4 +29,6 @@ Using only the lowest level, as a feeder does, was rejected: one bronze fill bel
 **Test.** `cancelledSaleLeavesTheHoldbackOfBuyersOnAnotherFeeder` was an expected failure, and the four cases of `saleThatTheRootsHoldbackKeepsIsReleasedLater` failed without the fix.
 The mixed simulation's `PENDING_RELEASE` now allows for the holdback of the fills below each node, and not only of those on the feeder.
 
-**Cost.** A signal's row has a ninth column, in format 5. A parent clears a row at each change while it limits releases. Sellers on several feeders who cancel within one round trip can each use the same room.
+**Cost.** A signal's row has a ninth column, in format 5. A parent clears a row at each change while it limits releases.
+
+**Open.** Sellers on several feeders who cancel within one round trip can each use the same room, which an expected failure shows. Dividing the room between them was not built: every lone cancel above its share would wait for a new signal.

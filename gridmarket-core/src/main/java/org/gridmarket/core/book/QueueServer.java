@@ -160,13 +160,16 @@ final class QueueServer {
 
     /**
      * Returns the power with which the next candidate after {@code index} can start in {@code row}. It is 0 if that one has a lower
-     * level, or if one of the next few can take {@code remainingWatts}.
+     * level, or if one of the next few can take {@code remainingWatts}, other than a lower level in the place of gold.
      */
     private int findNextMinimumWatts(int index, int row, long remainingWatts) {
         RankedOrders candidates = book.scratch.rankedOrders;
         int waitingOrder = OrderTable.NONE;
         for (int next = index + 1; next < Math.min(candidates.size(), index + MAX_SKIPPED_COUNT); next++) {
             int order = candidates.get(next);
+            if (waitingOrder != OrderTable.NONE && isGoldAbove(waitingOrder, order)) {
+                break;
+            }
             if (canBook(order, row) && !(orders.isDeferred(order) && book.availability.isLimitedByAdvanceShare(row))) {
                 int bookedWatts = getBookedWatts(order, Horizon.toSlot(row));
                 if (bookedWatts + remainingWatts < orders.getMinWatts(order)) {
@@ -179,6 +182,10 @@ final class QueueServer {
         return waitingOrder == OrderTable.NONE || orders.getLevel(waitingOrder) > orders.getLevel(candidates.get(index))
                 ? 0
                 : orders.getMinWatts(waitingOrder);
+    }
+
+    private boolean isGoldAbove(int order, int otherOrder) {
+        return orders.getLevel(order) == 0 && orders.getLevel(otherOrder) > 0 && matcher.outranksLowerLevels(order);
     }
 
     private int getBookedWatts(int order, int slot) {

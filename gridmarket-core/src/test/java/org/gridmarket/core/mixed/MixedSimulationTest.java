@@ -197,6 +197,11 @@ class MixedSimulationTest {
     }
 
     @Test
+    void goldLeavesRoomForAGoldMinimumThatSilverCouldTake() {
+        assertAllChecksHold(13_202_055);
+    }
+
+    @Test
     void briefStallCostsNoGold() {
         for (long seed : new long[] {11_100_166, 11_101_107, 11_101_838}) {
             assertThat(new MixedSimulation(

@@ -5,6 +5,7 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -122,6 +123,25 @@ class RevisedOrderRationingTest {
 
         assertThat(grid.sumEnergyWh("a")).isZero();
         assertThat(grid.getFlowWatts("substation", 10)).isGreaterThan(5500);
+    }
+
+    @Test
+    @ExpectedFailure("each feeder's release limit has all the room that the ancestor has left")
+    void salesThatAreCancelledAtOnceOnTwoFeedersLeaveTheHoldback() {
+        TestGrid grid = GridBuilder.describeTree(400_000, 10_000, 100_000)
+                .addNode("third", "substation", 100_000)
+                .addDevices("third", "e")
+                .set(Parameter.HOLDBACK_PERMILLE, 150)
+                .build();
+        grid.place("a", sell(1000).withSlots(10, 10));
+        grid.place("e", sell(1000).withSlots(10, 10));
+        grid.place("c", buy(3750).withSlots(10, 10).withLevel(ServiceLevel.BRONZE));
+        grid.runTicks(40);
+        grid.cancel("a");
+        grid.cancel("e");
+        grid.runPriceRounds();
+
+        assertThat(grid.getFlowWatts("substation", 10)).isLessThanOrEqualTo(5500);
     }
 
     private static void assertHoldbackRemainsAfterACancel(String buyerId) {
