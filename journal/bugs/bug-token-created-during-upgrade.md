@@ -7,3 +7,4 @@
 - **Test.** `PendingUpgradeTest` failed before.
 - **A second bug.** The refusal is retryable, and the client's last attempt timed out after 5 ms, so `token create` printed only "deadline exceeded". A timeout now keeps the earlier reason; `RefusalReasonTest` failed before.
 - **Cost.** `token create` is unavailable until the upgrade completes.
+- **Later:** the reproduction was inconclusive. Its first creation was retried for 20 s, so the second token had expired, and its refusal named only that. The upgrade is now checked first; the same test failed without that.

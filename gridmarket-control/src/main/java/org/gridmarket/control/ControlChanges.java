@@ -134,15 +134,17 @@ final class ControlChanges {
         if (existing != null) {
             throw new InvalidInputException("token '" + token.getScope().getName() + "' already exists");
         }
-        if (new Caller(token.getScope())
-                .describeExpiry(System::currentTimeMillis)
+        ControlChange change = startChange(view).addTokens(token).build();
+        // A client retries this refusal, and must still learn its cause if the token expires meanwhile.
+        UpgradeGate.checkChange(view, change);
+        if (new Caller(token.getScope()).describeExpiry(System::currentTimeMillis)
                 .isPresent()) {
             throw new InvalidInputException(
                     "expiresAt " + Instant.ofEpochMilli(token.getScope().getExpiresMillis())
                             + " is not after the real time " + Instant.now());
         }
         InputBounds.checkRange("token count", view.getState().getTokensCount() + 1L, 1, MAX_TOKEN_COUNT);
-        return startChange(view).addTokens(token).build();
+return change;
     }
 
     static ControlChange revokeToken(ControlView view, String name) {

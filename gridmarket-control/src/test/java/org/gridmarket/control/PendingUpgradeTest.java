@@ -1,5 +1,6 @@
 package org.gridmarket.control;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -28,11 +29,13 @@ class PendingUpgradeTest {
 
     @Test
     void createsNoTokenWhoseRestrictionsTheEarlierReleaseMayIgnore() {
-        ControlChange creation = ControlChanges.createToken(PENDING, createToken("new"));
+        Token.Builder expired = createToken("new").toBuilder();
+        expired.getScopeBuilder().setExpiresMillis(1);
 
-        assertThatThrownBy(() -> UpgradeGate.checkChange(PENDING, creation))
-                .hasMessageContaining(UpgradeGate.PENDING_UPGRADE);
-        UpgradeGate.checkChange(PENDING.applyChange(UpgradeGate.completeUpgrade(PENDING)), creation);
+        for (Token token : List.of(createToken("new"), expired.build())) {
+            assertThatThrownBy(() -> ControlChanges.createToken(PENDING, token)).hasMessageContaining(UpgradeGate.PENDING_UPGRADE);
+        }
+        ControlChanges.createToken(PENDING.applyChange(UpgradeGate.completeUpgrade(PENDING)), createToken("new"));
     }
 
     @Test
