@@ -6,4 +6,4 @@
 - **Fix:** a command for an order with such fills stays undecided, with the answer that clients repeat after a move. New orders, and orders without fills, are still decided.
 - **Rejected:** omitting the fills from the decision, since [no event follows](../recovery-hold.md) when they become firm.
 - **Test:** `RecoveryConfirmationTest.scheduleIsUnavailableUntilTheIntactParentHasReservedIt` failed without the fix.
-- **Cost:** the Java client holds its later commands for that feeder until its next retry. [Cancels do not wait](bug-cancel-waits-for-recovery.md).
+- **Later:** [cancels do not wait](bug-cancel-waits-for-recovery.md), and [such an amendment is refused](bug-cancel-waits-behind-amendment.md).

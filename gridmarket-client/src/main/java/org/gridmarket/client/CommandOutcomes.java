@@ -10,10 +10,9 @@ import org.gridmarket.protocol.v1.UndecidedOutcome;
 
 /** Converts between command results and their wire forms. */
 public final class CommandOutcomes {
-    /** The result of a command whose feeder is moving or recovering. A caller sees it only when the command times out. */
-    static final CommandResult MOVING = new CommandResult.Failed(new ClientException(
-            ClientException.Kind.UNAVAILABLE,
-            "the device's feeder is moving to another shard, or the order's fills are not firm yet after a recovery"));
+    /** The result of a command whose feeder is moving. A caller sees it only when the command times out. */
+    static final CommandResult MOVING = new CommandResult.Failed(
+            new ClientException(ClientException.Kind.UNAVAILABLE, "the device's feeder is moving to another shard"));
 
     public static final CommandResult FORBIDDEN = new CommandResult.Failed(new ClientException(
             ClientException.Kind.PERMISSION_DENIED,

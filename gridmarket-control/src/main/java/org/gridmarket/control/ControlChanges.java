@@ -137,14 +137,15 @@ final class ControlChanges {
         ControlChange change = startChange(view).addTokens(token).build();
         // A client retries this refusal, and must still learn its cause if the token expires meanwhile.
         UpgradeGate.checkChange(view, change);
-        if (new Caller(token.getScope()).describeExpiry(System::currentTimeMillis)
+        if (new Caller(token.getScope())
+                .describeExpiry(System::currentTimeMillis)
                 .isPresent()) {
             throw new InvalidInputException(
                     "expiresAt " + Instant.ofEpochMilli(token.getScope().getExpiresMillis())
                             + " is not after the real time " + Instant.now());
         }
         InputBounds.checkRange("token count", view.getState().getTokensCount() + 1L, 1, MAX_TOKEN_COUNT);
-return change;
+        return change;
     }
 
     static ControlChange revokeToken(ControlView view, String name) {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import org.gridmarket.control.placement.CellLayout;
+import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.ControlState;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ControlStateTest {
     private static final ControlView INITIAL = new ControlView(ControlState.newBuilder()
+            .setRulesVersion(MarketShard.RULES_VERSION)
             .setFormatVersion(ControlView.FORMAT_VERSION)
             .setVersion(1)
             .addAllShards(CellLayout.assignShards(List.of("a", "b", "c"), 0))

@@ -1,14 +1,13 @@
 package org.gridmarket.control;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.access.Tokens;
 import org.gridmarket.protocol.control.ClusterStatus;
-import org.gridmarket.protocol.control.ControlChange;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.Member;
 import org.gridmarket.protocol.control.NodeStatus;
@@ -33,7 +32,8 @@ class PendingUpgradeTest {
         expired.getScopeBuilder().setExpiresMillis(1);
 
         for (Token token : List.of(createToken("new"), expired.build())) {
-            assertThatThrownBy(() -> ControlChanges.createToken(PENDING, token)).hasMessageContaining(UpgradeGate.PENDING_UPGRADE);
+            assertThatThrownBy(() -> ControlChanges.createToken(PENDING, token))
+                    .hasMessageContaining(UpgradeGate.PENDING_UPGRADE);
         }
         ControlChanges.createToken(PENDING.applyChange(UpgradeGate.completeUpgrade(PENDING)), createToken("new"));
     }

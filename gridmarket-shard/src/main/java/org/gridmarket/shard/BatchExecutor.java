@@ -135,7 +135,7 @@ final class BatchExecutor {
     }
 
     private void executeCommand(int index, Command command) {
-        CommandOutcome outcome = markets.execute(command, /* defersUnreservedFills= */ true);
+        CommandOutcome outcome = markets.execute(command);
         observer.onCommand(command, outcome);
         if (outcome instanceof CommandOutcome.Repeated repeated) {
             repeats.add(new BatchOutcome.Repeat(index, command, repeated.lastPosition()));
@@ -143,8 +143,7 @@ final class BatchExecutor {
             reject(index, UndecidedCommand.newBuilder().setForbidden(true));
         } else if (outcome instanceof CommandOutcome.Gap gap) {
             reject(index, UndecidedCommand.newBuilder().setExpectedSequence(gap.expectedSequence()));
-        } else if (outcome instanceof CommandOutcome.Deferred
-                || (outcome instanceof CommandOutcome.UnknownDevice && handoff.hasMovingMarkets())) {
+        } else if (outcome instanceof CommandOutcome.UnknownDevice && handoff.hasMovingMarkets()) {
             reject(index, UndecidedCommand.newBuilder().setMoving(true));
         } else if (outcome instanceof CommandOutcome.UnknownDevice) {
             reject(index, UndecidedCommand.newBuilder().setUnknownDevice(true));

@@ -19,5 +19,7 @@ public enum RefusalReason {
     /** The disks of the market's replicas are nearly full, so it takes no new order. */
     DISK_FULL,
     /** The shard's nodes have no memory for a further or larger order of the device. */
-    MEMORY_FULL
+    MEMORY_FULL,
+    /** A forced recovery may have revived the order's fills, and its feeder's ancestors have not reserved them yet. */
+    FILLS_NOT_FIRM
 }

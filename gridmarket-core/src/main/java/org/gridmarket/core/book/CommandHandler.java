@@ -1,6 +1,7 @@
 package org.gridmarket.core.book;
 
 import java.util.function.BooleanSupplier;
+import org.gridmarket.core.allowance.RecoveryPhase;
 import org.gridmarket.core.config.MemoryPressure;
 import org.gridmarket.core.config.Parameter;
 import org.gridmarket.core.order.Action;
@@ -82,6 +83,11 @@ final class CommandHandler {
         }
         if (book.devices.isSuspended(device)) {
             return RefusalReason.DEVICE_REMOVED;
+        }
+        if (command.action() == Action.AMEND
+                && book.allowanceState.getRecoveryPhase() != RecoveryPhase.NONE
+                && orders.getFilledWh(order) > 0) {
+            return RefusalReason.FILLS_NOT_FIRM;
         }
         if (command.action() == Action.PLACE && book.horizon.getRules().isDiskFull()) {
             return RefusalReason.DISK_FULL;

@@ -18,9 +18,6 @@ public sealed interface CommandOutcome {
     /** The sequence was decided before. The decision is in the device's history, at or before {@code lastPosition}. */
     record Repeated(long lastPosition) implements CommandOutcome {}
 
-    /** The order has fills that a recovery may have revived. The command must be repeated once its feeder's ancestors have reserved them. */
-    record Deferred() implements CommandOutcome {}
-
     /** The sequence skips a number. */
     record Gap(long expectedSequence) implements CommandOutcome {}
 }

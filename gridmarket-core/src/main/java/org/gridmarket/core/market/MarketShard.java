@@ -16,7 +16,6 @@ import org.gridmarket.core.book.Feeder;
 import org.gridmarket.core.change.Change;
 import org.gridmarket.core.change.ChangeLog;
 import org.gridmarket.core.config.MemoryPressure;
-import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.order.DeviceTable;
 import org.gridmarket.core.state.Codec;
@@ -176,14 +175,6 @@ public final class MarketShard {
     }
 
     public CommandOutcome execute(Command command) {
-        return execute(command, /* defersUnreservedFills= */ false);
-    }
-
-    /**
-     * With {@code defersUnreservedFills}, leaves a command undecided if its decision could count fills that are not firm yet. A cancel is always
-     * decided, because its fills would otherwise pass their gates and be charged.
-     */
-    public CommandOutcome execute(Command command, boolean defersUnreservedFills) {
         int location = deviceIndex.find(command.deviceId());
         if (location == DeviceIndex.ABSENT) {
             return CommandOutcome.UNKNOWN_DEVICE;
@@ -209,14 +200,7 @@ public final class MarketShard {
         if (outcome != null) {
             return outcome;
         }
-        Market market = deviceIndex.getMarket(location);
-        if (market.isRecovering()
-                && defersUnreservedFills
-                && command.action() != Action.CANCEL
-                && getQueries().hasUnreservedFills(command.deviceId(), command.orderId()::equals)) {
-            return new CommandOutcome.Deferred();
-        }
-        return market.decide(device, command);
+        return deviceIndex.getMarket(location).decide(device, command);
     }
 
     private static @Nullable CommandOutcome findUndecidedOutcome(

@@ -251,16 +251,11 @@ public final class ShardQueries {
 
     /** Returns whether the device has fills that a recovery may have revived, and that its feeder's ancestors have not reserved yet. */
     public boolean hasUnreservedFills(String deviceId) {
-        return hasUnreservedFills(deviceId, orderId -> true);
-    }
-
-    boolean hasUnreservedFills(String deviceId, Predicate<String> orderIdFilter) {
         int location = deviceIndex.find(deviceId);
         return location != DeviceIndex.ABSENT
                 && deviceIndex.getMarket(location).isRecovering()
                 && Objects.requireNonNull(findDevice(deviceId)).orders().stream()
-                        .anyMatch(order -> orderIdFilter.test(order.orderId())
-                                && !order.schedule().isEmpty());
+                        .anyMatch(order -> !order.schedule().isEmpty());
     }
 
     /** As {@link #findDevice}, in constant time. */

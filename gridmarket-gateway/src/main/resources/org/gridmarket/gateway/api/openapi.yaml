@@ -894,6 +894,7 @@ components:
         - device_removed
         - disk_full
         - memory_full
+        - fills_not_firm
     NodeKind: {type: string, enum: [gsp, substation, feeder]}
     DeviceKind: {type: string, enum: [ev, heat_pump, battery, hot_water]}
     Error:

@@ -14,7 +14,9 @@ import org.gridmarket.client.Futures;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
+import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.OrderTerms;
+import org.gridmarket.core.order.RefusalReason;
 import org.gridmarket.protocol.control.MaintenanceGrpc;
 import org.gridmarket.protocol.control.NodeRequest;
 import org.gridmarket.protocol.control.NodeStatus;
@@ -42,7 +44,7 @@ class RecoveryConfirmationTest {
                     .noneMatch(order -> order.schedule().isEmpty()));
             OrderTerms terms =
                     client.getQueries().getDevice("ev-1").join().orders().get(0).terms();
-            Command amendment = new Command("ev-1", 4, Action.AMEND, "before", terms, Command.NO_QUOTE);
+
             TestClusters.stopCurrentSurvivor(cluster);
             ClusterMaintenance maintenance = new ClusterMaintenance(client);
             parentNodeIds.forEach(nodeId -> maintenance
@@ -55,14 +57,20 @@ class RecoveryConfirmationTest {
                 await().atMost(Duration.ofSeconds(60))
                         .untilAsserted(() ->
                                 assertThatThrownBy(() -> countFills(reader)).hasMessageContaining("are not firm"));
+                var amendment = reader.submit(new Command("ev-1", 3, Action.AMEND, "before", terms, Command.NO_QUOTE));
                 TestClusters.assertDecided(
-                        reader.submit(new Command("ev-1", 3, Action.CANCEL, "cancelled", null, Command.NO_QUOTE))
+                        reader.submit(new Command("ev-1", 4, Action.CANCEL, "cancelled", null, Command.NO_QUOTE))
                                 .join());
-                assertThat(reader.submit(amendment).join()).isNotInstanceOf(CommandResult.Decided.class);
+                assertThat(((CommandResult.Decided) amendment.join()).event().getRefusalReason())
+                        .isEqualTo(RefusalReason.FILLS_NOT_FIRM);
             }
             maintenance.resumeCluster();
             assertThat(countFills(client)).isPositive();
-            TestClusters.assertDecided(client.submit(amendment).join());
+            Command amendment = new Command("ev-1", 5, Action.AMEND, "before", terms, Command.NO_QUOTE);
+            assertThat(((CommandResult.Decided) client.submit(amendment).join())
+                            .event()
+                            .getType())
+                    .isNotEqualTo(EventType.REFUSED);
         }
     }
 

@@ -1,0 +1,20 @@
+# After a recovery, a cancel waited behind its device's amendment
+
+- **Found by** a review of the manual's caveats.
+- **Showed:** an amendment of an order with revived fills stayed undecided until the feeder's parent had reserved them. A device's commands execute in sequence, so its later cancels waited too, without a bound.
+- **Cause:** [the earlier fix](bug-decision-counts-revived-fills.md) deferred the command.
+- **Fix:** the amendment is refused as `fills_not_firm`. A refusal has no totals and consumes the sequence. The deferral is deleted.
+- **Test:** `RecoveryConfirmationTest.scheduleIsUnavailableUntilTheIntactParentHasReservedIt` now sends the cancel after the amendment, and failed without the fix.
+- **Cost:** one more refusal reason, which a Java client of an earlier release cannot decode. The aggregator repeats the amendment.
+
+## A cancel's totals
+
+They still count the revived fills that the cancel cannot release, such as those on which another fill relies. Whether the parent reserves them is unknown at that time, and there are three answers.
+
+| Answer | What it breaks |
+|---|---|
+| Wait for the parent | Cancels always pass |
+| Omit them | If they are reserved, the order costs more than its cancel stated, and the totals differ from the sum of its events |
+| **Count them** | If they are curtailed, the totals fall, with an event, as after any derating |
+
+The decision must state the most that the order can still cost, which is the third answer. It lists no fill, so it tells no device to follow one.
