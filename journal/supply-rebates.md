@@ -95,6 +95,10 @@ Two further designs were worked out on paper, and neither was built:
 
 The means differ by 3% and 2%, which is within the noise. Allocation rose by 1 to 3%, and message bytes by under 1%. The run with a million devices was not repeated.
 
+Spans, and the later fixes of releases and republications, were measured against the build before them with `100000 3 SEED warm:5000:15 mid:5000:30`, both at once on an overloaded machine.
+Seeds 4102 to 4104 gave identical events, and 18.6, 13.4 and 11.8 µs per command before, and 15.7, 13.6 and 12.4 after. Message bytes rose by 1.3%.
+The spread was 0.042% for `100000 3 4101 warm:5000:20 mid:5000:40 close`, and 0.069% for `100000 3 4105 mid:333:330 close`.
+
 ## Failures
 
 | Symptom | Cause |

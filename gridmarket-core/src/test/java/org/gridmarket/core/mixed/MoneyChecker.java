@@ -212,7 +212,7 @@ final class MoneyChecker {
         long spread = money.supplySpread().longValueExact();
         long tolerance = computeEdgeTolerance(accounts);
         // Between shards, a sale of relief precedes its purchase, and moves no load on the supply curve.
-        long reliefTolerance = accounts.reliefSaleWh * accounts.computePriceRange();
+        long reliefTolerance = Math.max(accounts.reliefSaleWh, accounts.lostSaleWh) * accounts.computePriceRange();
         findings.require(
                 Check.SOLVENCY,
                 supplierAmount + spread >= cost - tolerance - reliefTolerance,

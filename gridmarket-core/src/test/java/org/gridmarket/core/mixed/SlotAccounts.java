@@ -57,6 +57,9 @@ final class SlotAccounts {
     /** The part of that energy that may have been unbought during a recovery. */
     long excusedSaleWh;
 
+    /** The most of that energy in any phase. A recovery of the round's own market leaves it unreversed. */
+    long lostSaleWh;
+
     /** The real time of the last publication. */
     long publicationMillis;
 
@@ -121,6 +124,7 @@ final class SlotAccounts {
     void excuseOpenReliefSales() {
         if (computeNetworkRent() < rentFloor) {
             excusedSaleWh = reliefSaleWh;
+            lostSaleWh = Math.max(lostSaleWh, reliefSaleWh);
         }
         rentFloor = Math.min(rentFloor, computeNetworkRent());
     }
