@@ -22,7 +22,7 @@ An independent test that followed the manual found the first table, a review of 
 
 | The dashboard showed | Fix | Test in `LimitDialogTest` |
 |---|---|---|
-| Tomorrow's outages ranked at ">999%" with red alerts, for another time than their start | A later slot in an outage counts only with fills. Its alert is a warning, and says that it names the worst time | `plannedOutageIsAWarningAndNoCongestion` |
+| Tomorrow's outages ranked at ">999%" with red alerts, for another time than their start | A later slot in an outage that has not begun counts only with fills. Its alert is a warning, and says that it names the worst time | `plannedOutageIsAWarningAndNoCongestion` |
 | Limits had no author or reason, and Remove acted on one click | A column from the record of changes, and a confirmation | `removalOfAnEmergencyLimitKeepsTheStandingOne` |
 | The next limit took the last one's period, and the focus was lost | The form resets, and the focus returns | `nextLimitStartsNowAndKeepsTheFocus` |
 | A token without `limits` was offered the dialog. A revoked display gave no reason | The button needs the permission, and the form gives the reason | `tokenWithoutThePermissionGetsNoDialogAndLearnsOfItsRevocation` |

@@ -211,7 +211,7 @@ class DashboardTest {
             browser.followLink("#congestion", "#market=south-1");
             browser.clickElement("#set-limit[data-market-id=south-1]");
             browser.enterText("#limit-import", "0", Keys.ENTER);
-            browser.waitForText("#alerts", "south-1 exceeds its import limit by 19.7 kW");
+            browser.waitForText("#alerts", "south-1 will exceed its import limit by 19.7 kW");
             browser.waitForText("#market", "Peak loading >999%");
             browser.clickElement("#limit-schedule button");
             browser.driver().switchTo().alert().accept();
@@ -245,7 +245,12 @@ class DashboardTest {
             browser.waitForText("#alerts", "1 more overloaded");
             browser.clickElement("#alerts a[href*='alerts=overloaded']");
             browser.waitForText(
-                    "#alerts", "gsp exceeds", "north exceeds", "north-1 exceeds", "south exceeds", "Show fewer");
+                    "#alerts",
+                    "gsp will exceed",
+                    "north will exceed",
+                    "north-1 will exceed",
+                    "south will exceed",
+                    "Show fewer");
         } finally {
             plannedIds.forEach(marketId -> publishZeroLoad(marketId, 48));
             resetBaseLoad();

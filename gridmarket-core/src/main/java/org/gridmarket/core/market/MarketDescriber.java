@@ -184,7 +184,10 @@ final class MarketDescriber {
             long flowWatts = capacity.getReservedWatts(row) + allocator.getPosition(row);
             if (flowWatts > 0) {
                 long limitWatts = capacity.getRowLimitWatts(row);
-                if (limitWatts == 0 && Horizon.toSlot(row) > 0 && allocator.getPosition(row) <= 0) {
+                if (limitWatts == 0
+                        && capacity.getLimitWatts(Horizon.toRow(0, Horizon.toDirection(row))) > 0
+                        && Horizon.toSlot(row) > 0
+                        && allocator.getPosition(row) <= 0) {
                     // The base load in a planned outage is disconnected. It would outrank every market that is full
                     // now.
                     continue;

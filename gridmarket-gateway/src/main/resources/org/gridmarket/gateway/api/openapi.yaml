@@ -1240,7 +1240,7 @@ components:
         importLimitKw: {type: number}
         exportLimitKw: {type: number}
         pricePerMwh: {type: number}
-        peakLoadingPercent: {type: number, description: "Saturates at 999.9. A later slot in an outage counts only if it has fills."}
+        peakLoadingPercent: {type: number, description: "Saturates at 999.9. A later slot in an outage that has not begun counts only if it has fills."}
         forecastRemainingMillis: {type: integer, format: int64, description: "Until the first gap in the node's own forecast, or the horizon's end."}
         assumedSlotCount: {type: integer, description: "Open slots for which the node's own forecast is missing."}
         measurement:
