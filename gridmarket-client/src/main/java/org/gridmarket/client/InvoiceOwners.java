@@ -19,16 +19,15 @@ import org.gridmarket.protocol.v1.ListInvoiceOwnersResponse.PrefixToken;
 /**
  * Names the one invoice of each charge: the device's aggregator id, or else the names of all prefix tokens that covered it at the
  * event's time, joined by {@code +}. Without one, it is the token that covered it last, whose orders can still fill, or else {@link
- * #UNASSIGNED}. An aggregator's own charges are all on one invoice, except those from before its prefix token. It is not thread-safe.
+ * #UNASSIGNED}. An aggregator's own charges are all on one invoice, except those that were billed to no token of its name. It is not thread-safe.
  */
 public final class InvoiceOwners {
     public static final String UNASSIGNED = "(unassigned)";
 
-    /** What an aggregator reads in place of the invoice that preceded its token's. */
+    /** What an aggregator reads in place of another's invoice from before its token. */
     private static final String EARLIER = "(earlier)";
 
     private final String ownInvoiceId;
-    private final long ownStartMillis;
     private final List<Owner> owners = new ArrayList<>();
     private final Map<List<Owner>, LongFunction<String>> timelinesByOwners = new HashMap<>();
     private final Set<String> ambiguousInvoiceIds = new HashSet<>();
@@ -39,7 +38,6 @@ public final class InvoiceOwners {
 
     InvoiceOwners(ListInvoiceOwnersResponse response) {
         ownInvoiceId = response.getOwnInvoiceId();
-        ownStartMillis = response.getOwnStartMillis();
         response.getPrefixTokensList().forEach(this::addOwner);
         response.getRevokedPrefixTokensList().forEach(this::addOwner);
     }
@@ -72,11 +70,8 @@ public final class InvoiceOwners {
     }
 
     private LongFunction<String> createTimeline(List<Owner> deviceOwners) {
-        if (!coversAllDevices()) {
-            return millis -> millis < ownStartMillis ? EARLIER : ownInvoiceId;
-        }
         NavigableMap<Long, Invoice> invoicesByStart =
-                new TreeMap<>(Map.of(Long.MIN_VALUE, new Invoice(UNASSIGNED, false)));
+                new TreeMap<>(Map.of(Long.MIN_VALUE, createInvoice(List.of())));
         deviceOwners.stream()
                 .flatMapToLong(owner -> LongStream.of(owner.startMillis(), owner.endMillis()))
                 .forEach(millis -> {
@@ -87,7 +82,7 @@ public final class InvoiceOwners {
                             .sorted()
                             .toList();
                     if (!names.isEmpty()) {
-                        invoicesByStart.put(millis, new Invoice(String.join("+", names), names.size() == 1));
+                        invoicesByStart.put(millis, createInvoice(names));
                     }
                 });
         return millis -> {
@@ -98,5 +93,12 @@ public final class InvoiceOwners {
             }
             return invoice.id();
         };
+    }
+
+    private Invoice createInvoice(List<String> ownerNames) {
+        if (!coversAllDevices()) {
+            return new Invoice(ownerNames.contains(ownInvoiceId) ? ownInvoiceId : EARLIER, true);
+        }
+        return new Invoice(ownerNames.isEmpty() ? UNASSIGNED : String.join("+", ownerNames), ownerNames.size() == 1);
     }
 }

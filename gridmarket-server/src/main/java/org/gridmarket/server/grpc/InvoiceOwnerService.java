@@ -4,12 +4,15 @@ import io.grpc.stub.StreamObserver;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.gridmarket.core.network.Device;
 import org.gridmarket.protocol.access.Caller;
 import org.gridmarket.protocol.access.DeviceScope;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.Token;
+import org.gridmarket.protocol.control.TokenScope;
 import org.gridmarket.protocol.v1.InvoiceOwnerServiceGrpc;
 import org.gridmarket.protocol.v1.ListInvoiceOwnersRequest;
 import org.gridmarket.protocol.v1.ListInvoiceOwnersResponse;
@@ -32,26 +35,46 @@ public final class InvoiceOwnerService extends InvoiceOwnerServiceGrpc.InvoiceOw
 
     private ListInvoiceOwnersResponse listOwners(Caller caller) {
         BillingService.checkPermission(caller);
-        ListInvoiceOwnersResponse.Builder response = ListInvoiceOwnersResponse.newBuilder();
         ControlState state = states.get();
-        if (!caller.canReadAllDevices()) {
-            Stream.concat(state.getTokensList().stream(), state.getRevokedPrefixTokensList().stream())
-                    .filter(token -> token.getScope().getName().equals(caller.name()))
-                    .mapToLong(Token::getStartMillis)
-                    .min()
-                    .ifPresent(response::setOwnStartMillis);
-            DeviceScope scope = caller.getScope();
-            return response.setOwnInvoiceId(scope.hasAggregatorId() ? scope.aggregatorId() : caller.name())
+        ListInvoiceOwnersResponse.Builder response = ListInvoiceOwnersResponse.newBuilder();
+        if (caller.canReadAllDevices()) {
+            return response.addAllPrefixTokens(describeTokens(state.getTokensList().stream()))
+                    .addAllRevokedPrefixTokens(describeTokens(state.getRevokedPrefixTokensList().stream()))
                     .build();
         }
-        return response.addAllPrefixTokens(describeTokens(state.getTokensList()))
-                .addAllRevokedPrefixTokens(describeTokens(state.getRevokedPrefixTokensList()))
+        DeviceScope scope = caller.getScope();
+        long ownStartMillis = state.getTokensList().stream()
+                .filter(token -> token.getScope().getName().equals(caller.name()))
+                .mapToLong(Token::getStartMillis)
+                .findAny()
+                .orElse(Long.MAX_VALUE);
+        Function<List<Token>, List<PrefixToken>> describeEarlierTokens = tokens -> describeTokens(tokens.stream()
+                .filter(token -> token.getStartMillis() <= ownStartMillis)
+                .map(token -> narrowToken(token, caller)));
+        return response.setOwnInvoiceId(scope.hasAggregatorId() ? scope.aggregatorId() : caller.name())
+                .addAllPrefixTokens(describeEarlierTokens.apply(state.getTokensList()))
+                .addAllRevokedPrefixTokens(describeEarlierTokens.apply(state.getRevokedPrefixTokensList()))
                 .build();
     }
 
-    private static List<PrefixToken> describeTokens(List<Token> tokens) {
-        return tokens.stream()
-                .filter(token -> token.getScope().getDeviceIdPrefixesCount() > 0)
+    /** Returns {@code token} with only the prefixes that it shares with {@code caller}, and without another's name. */
+    private static Token narrowToken(Token token, Caller caller) {
+        DeviceScope ownScope = new DeviceScope(caller.getScope().prefixes(), Device.NO_AGGREGATOR);
+        DeviceScope tokenScope = new DeviceScope(token.getScope().getDeviceIdPrefixesList(), Device.NO_AGGREGATOR);
+        List<String> sharedPrefixes = Stream.concat(
+                        ownScope.prefixes().stream().filter(tokenScope::mayContain),
+                        tokenScope.prefixes().stream().filter(ownScope::mayContain))
+                .distinct()
+                .toList();
+        return token.toBuilder()
+                .setScope(TokenScope.newBuilder()
+                        .setName(token.getScope().getName().equals(caller.name()) ? caller.name() : "")
+                        .addAllDeviceIdPrefixes(sharedPrefixes))
+                .build();
+    }
+
+    private static List<PrefixToken> describeTokens(Stream<Token> tokens) {
+        return tokens.filter(token -> token.getScope().getDeviceIdPrefixesCount() > 0)
                 .map(token -> {
                     PrefixToken.Builder description = PrefixToken.newBuilder()
                             .setName(token.getScope().getName())

@@ -65,6 +65,15 @@ class PrefixInvoiceTest {
             assertThat(List.of(invoiceIds, readInvoiceIds(operator, startMillis)))
                     .containsOnly(Set.of("first"));
             assertThat(readInvoiceIds(second, startMillis)).containsExactly("(earlier)");
+
+            TestClusters.revokeToken(operator, "expired");
+            GridClient renewed = TestClusters.createToken(operator, createScope("expired"));
+            GridClient restored = TestClusters.createToken(operator, createScope("first"));
+
+            assertThat(readInvoiceIds(renewed, startMillis))
+                    .as("a token whose name covered the device only before the charge")
+                    .containsExactly("(earlier)");
+            assertThat(readInvoiceIds(restored, startMillis)).containsExactly("first");
         }
     }
 
