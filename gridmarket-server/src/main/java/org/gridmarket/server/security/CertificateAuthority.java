@@ -9,6 +9,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.SecureRandom;
+import java.security.Signature;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -43,6 +44,7 @@ public final class CertificateAuthority {
     /** Keeps a new certificate valid on a machine whose clock is behind. */
     private static final Duration BACKDATING = Duration.ofDays(30);
 
+    private static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
     private static final int SERIAL_NUMBER_BITS = 127;
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -82,10 +84,24 @@ public final class CertificateAuthority {
             throw new IOException("expected an X.509 certificate and a PKCS #8 private key in PEM form");
         }
         JcaPEMKeyConverter converter = new JcaPEMKeyConverter();
-        return new CertificateAuthority(
-                clusterId,
-                new KeyPair(
-                        converter.getPublicKey(certificate.getSubjectPublicKeyInfo()), converter.getPrivateKey(key)));
+        KeyPair keyPair =
+                new KeyPair(converter.getPublicKey(certificate.getSubjectPublicKeyInfo()), converter.getPrivateKey(key));
+        if (!isMatchingPair(keyPair)) {
+            throw new IOException("the private key does not belong to the certificate, but to another authority");
+        }
+        return new CertificateAuthority(clusterId, keyPair);
+    }
+
+    private static boolean isMatchingPair(KeyPair keyPair) {
+        try {
+            Signature signature = Signature.getInstance(SIGNATURE_ALGORITHM);
+            signature.initSign(keyPair.getPrivate());
+            byte[] signed = signature.sign();
+            signature.initVerify(keyPair.getPublic());
+            return signature.verify(signed);
+        } catch (GeneralSecurityException exception) {
+            return false;
+        }
     }
 
     public Credentials getCredentials() {
@@ -132,7 +148,7 @@ public final class CertificateAuthority {
                     identifiers.createAuthorityKeyIdentifier(issuerKeys.getPublic()));
             extensions.addExtensions(builder);
             byte[] certificate = builder.build(
-                            new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKeys.getPrivate()))
+                            new JcaContentSignerBuilder(SIGNATURE_ALGORITHM).build(issuerKeys.getPrivate()))
                     .getEncoded();
             return new Credentials(
                     encodePem("CERTIFICATE", certificate),
