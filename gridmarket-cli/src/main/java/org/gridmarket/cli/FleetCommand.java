@@ -9,7 +9,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.gridmarket.cli.cluster.ClusterOption;
 import org.gridmarket.cli.cluster.TerminationSignal;
 import org.gridmarket.cli.options.CsvOptions;
-import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.core.Units;
 import org.gridmarket.scenario.Scenario;
@@ -121,12 +120,7 @@ final class FleetCommand implements Callable<Integer> {
         Partition partition = Partition.parseText(partitionText);
         ClusterFile cluster = clusterOption.readClusterFile();
         Scenario scenario = Scenario.open(scenarioDirectory);
-        try {
-            return live.enabled ? runLive(cluster, scenario, partition) : runReplay(cluster, scenario, partition);
-        } catch (ClientException exception) {
-            spec.commandLine().getErr().println("error: " + exception.getMessage());
-            return Main.EXIT_FAILED_CHECK;
-        }
+        return live.enabled ? runLive(cluster, scenario, partition) : runReplay(cluster, scenario, partition);
     }
 
     private int runLive(ClusterFile cluster, Scenario scenario, Partition partition) throws Exception {

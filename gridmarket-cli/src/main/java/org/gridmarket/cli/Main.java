@@ -4,9 +4,13 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import org.gridmarket.cli.cluster.ClusterCommand;
 import org.gridmarket.cli.cluster.DashboardCommand;
 import org.gridmarket.cli.cluster.NodeCommand;
@@ -21,6 +25,7 @@ import org.gridmarket.cli.operator.QueryCommands;
 import org.gridmarket.cli.operator.TokenCommand;
 import org.gridmarket.cli.operator.UploadCommands;
 import org.gridmarket.cli.options.Invocation;
+import org.gridmarket.client.ClientException;
 import org.gridmarket.core.InvalidInputException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -37,6 +42,9 @@ public final class Main implements Invocation {
     public static final int EXIT_SUCCESS = 0;
     public static final int EXIT_FAILED_CHECK = 1;
     public static final int EXIT_BAD_INPUT = 2;
+
+    private static final Set<ClientException.Kind> BAD_INPUT_KINDS = Set.of(
+            ClientException.Kind.UNAUTHENTICATED, ClientException.Kind.PERMISSION_DENIED, ClientException.Kind.NOT_FOUND);
 
     /** In the order of the usage text. */
     private static final List<Class<?>> SUBCOMMANDS = List.of(
@@ -129,11 +137,18 @@ public final class Main implements Invocation {
         subcommands.forEach(commandLine::addSubcommand);
         return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
+                .registerConverter(OffsetDateTime.class, Main::parseTime)
                 .setExecutionExceptionHandler(
                         (exception, command, parseResult) -> reportError(exception, command.getErr()));
     }
 
-    /** Prints bad input or an I/O error as one line, and returns the exit code. Other exceptions are rethrown. */
+    /** Throws for a time whose milliseconds overflow, which picocli reports with the option's name. */
+    private static OffsetDateTime parseTime(String text) {
+        return Instant.ofEpochMilli(OffsetDateTime.parse(text).toInstant().toEpochMilli())
+                .atOffset(ZoneOffset.UTC);
+    }
+
+    /** Prints bad input, a failed call or an I/O error as one line, and returns the exit code. Other exceptions are rethrown. */
     private static int reportError(Exception exception, PrintWriter errorOutput) throws Exception {
         Exception cause = exception instanceof UncheckedIOException unchecked ? unchecked.getCause() : exception;
         if (cause instanceof IOException) {
@@ -141,10 +156,12 @@ public final class Main implements Invocation {
             errorOutput.println("error: " + (cause.getClass() == IOException.class ? cause.getMessage() : cause));
             return EXIT_FAILED_CHECK;
         }
-        if (!(exception instanceof InvalidInputException)) {
+        if (!(exception instanceof InvalidInputException || exception instanceof ClientException)) {
             throw exception;
         }
         errorOutput.println("error: " + exception.getMessage());
-        return EXIT_BAD_INPUT;
+        return exception instanceof ClientException failure && !BAD_INPUT_KINDS.contains(failure.getKind())
+                ? EXIT_FAILED_CHECK
+                : EXIT_BAD_INPUT;
     }
 }

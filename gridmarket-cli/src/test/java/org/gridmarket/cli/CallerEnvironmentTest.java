@@ -32,7 +32,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class CallerEnvironmentTest {
     private static final Path PROJECT_DIRECTORY = Path.of(System.getProperty("gridmarket.projectDirectory"));
-    private static final Scenario SCENARIO = Scenario.open(PROJECT_DIRECTORY.resolve("examples/small-network"));
+    private static final Path SCENARIO_DIRECTORY = PROJECT_DIRECTORY.resolve("examples/small-network");
+    private static final Scenario SCENARIO = Scenario.open(SCENARIO_DIRECTORY);
 
     @AutoClose
     private static LocalCluster cluster;
@@ -106,6 +107,51 @@ class CallerEnvironmentTest {
         String order = "order place ev-1 night --energy-kwh=1 --deadline=23:00 --token=" + token + option;
 
         assertThat(runCommand(2, (Object[]) order.split(" ", -1))).contains("may not order the service level silver");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "quote north-1",
+                "cluster status",
+                "cluster pause",
+                "dashboard",
+                "fleet SCENARIO --output-directory=OUTPUT"
+            })
+    void deniedTokenIsBadInput(String command) {
+        String arguments = command.replace("SCENARIO", SCENARIO_DIRECTORY.toString())
+                        .replace("OUTPUT", directory.toString())
+                + " --cluster=" + cluster.getClusterFilePath() + " --token=wrong";
+
+        assertThat(runCommand(2, (Object[]) arguments.split(" ", -1))).contains("unknown or revoked");
+    }
+
+    @Test
+    void malformedTokenIsBadInputAndIsNotPrinted() {
+        assertThat(runCommand(2, "quote", "north-1", "--cluster=" + cluster.getClusterFilePath(), "--token=two\nlines"))
+                .contains("ASCII")
+                .doesNotContain("lines");
+    }
+
+    @Test
+    void addressWithoutASchemeIsBadInput() throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("edited.json"),
+                cluster.getClusterFile().toJson().replace("http://", ""));
+
+        assertThat(runCommand(2, "quote", "north-1", "--cluster=" + file)).contains("httpUrl");
+    }
+
+    @Test
+    void timeBeyondTheRangeOfMillisecondsIsBadInput() {
+        assertThat(runCommand(
+                        2,
+                        "cluster",
+                        "init",
+                        "--hosts=127.0.0.1,127.0.0.1,127.0.0.1",
+                        "--output-directory=" + directory,
+                        "--clock-start=+999999999-01-01T00:00Z"))
+                .contains("--clock-start");
     }
 
     @ParameterizedTest

@@ -5,7 +5,6 @@ import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.concurrent.Callable;
 import org.gridmarket.cli.options.Invocation;
-import org.gridmarket.client.ClientException;
 import org.gridmarket.server.launcher.ClusterException;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -36,7 +35,7 @@ public abstract class ClusterAction implements Callable<Integer> {
         startTime = Instant.now().minusMillis(((Invocation) spec.root().userObject()).getStartupMillis());
         try {
             return execute(spec.commandLine().getOut()) ? ExitCode.OK : ExitCode.SOFTWARE;
-        } catch (ClusterException | ClientException exception) {
+        } catch (ClusterException exception) {
             getErrorOutput().println("error: " + exception.getMessage());
             return ExitCode.SOFTWARE;
         }

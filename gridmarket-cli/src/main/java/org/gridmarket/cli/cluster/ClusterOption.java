@@ -46,6 +46,9 @@ public final class ClusterOption {
             throw new InvalidInputException(
                     file + ": field 'operatorToken' is missing; set GRIDMARKET_TOKEN, or pass --token");
         }
+        if (!secret.matches("[ -~]*")) {
+            throw new InvalidInputException("the token is invalid: expected printable ASCII characters on one line");
+        }
         return new ClusterFile(secret, stored.caCertificate(), stored.nodes());
     }
 }

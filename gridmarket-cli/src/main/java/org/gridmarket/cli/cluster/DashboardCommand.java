@@ -8,6 +8,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import org.gridmarket.client.ClusterFile;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.gateway.dashboard.SignInCodes;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,7 +36,11 @@ public final class DashboardCommand extends ClusterAction {
                         .build(),
                 HttpResponse.BodyHandlers.ofString());
         if (response.statusCode() != 200) {
-            throw new IOException(httpUrl + " issues no sign-in address: " + response.body());
+            String message = httpUrl + " issues no sign-in address: " + response.body();
+            if (response.statusCode() == 401 || response.statusCode() == 403) {
+                throw new InvalidInputException(message);
+            }
+            throw new IOException(message);
         }
         output.println(httpUrl + response.body());
         return true;

@@ -16,6 +16,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.Futures;
+import org.gridmarket.core.InvalidInputException;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a node that serves HTTP. */
@@ -40,11 +41,8 @@ public final class NodeProbe {
         while (failures.size() < nodeUrls.size()) {
             if (started.size() < nodeUrls.size()) {
                 String url = nodeUrls.get(started.size());
-                HttpRequest request = HttpRequest.newBuilder(URI.create(url + "/healthz"))
-                        .timeout(TIMEOUT)
-                        .build();
                 started.add(httpClient
-                        .sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                        .sendAsync(createProbeRequest(url), HttpResponse.BodyHandlers.discarding())
                         .whenComplete((response, failure) -> completed.add(new Probe(url, failure))));
             }
             Probe probe = completed.poll(PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -56,5 +54,14 @@ public final class NodeProbe {
             }
         }
         throw new IOException("no node responds: " + String.join(", ", failures));
+    }
+
+    private static HttpRequest createProbeRequest(String url) {
+        try {
+            return HttpRequest.newBuilder(URI.create(url + "/healthz")).timeout(TIMEOUT).build();
+        } catch (IllegalArgumentException exception) {
+            throw new InvalidInputException(
+                    "httpUrl '" + url + "' is invalid: expected a URL such as https://a.example:7400", exception);
+        }
     }
 }

@@ -14,7 +14,6 @@ import java.util.concurrent.Callable;
 import org.gridmarket.cli.cluster.ClusterOption;
 import org.gridmarket.cli.options.Invocation;
 import org.gridmarket.client.ChangeOrigin;
-import org.gridmarket.client.ClientException;
 import org.gridmarket.client.ClusterFile;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.InvalidInputException;
@@ -52,7 +51,7 @@ abstract class ApiCommand implements Callable<Integer> {
         ApiClient api = new ApiClient(cluster, cluster.operatorToken());
         try {
             return execute(api) ? ExitCode.OK : ExitCode.SOFTWARE;
-        } catch (ApiException | ClientException exception) {
+        } catch (ApiException exception) {
             spec.commandLine().getErr().println("error: " + exception.getMessage());
             return ExitCode.SOFTWARE;
         } finally {
@@ -77,12 +76,6 @@ abstract class ApiCommand implements Callable<Integer> {
         ClusterFile cluster = clusterOption.readClusterFile();
         try (GridClient client = GridClient.create(cluster)) {
             return action.run(client);
-        } catch (ClientException exception) {
-            throw switch (exception.getKind()) {
-                case UNAUTHENTICATED, PERMISSION_DENIED, NOT_FOUND ->
-                    new InvalidInputException(String.valueOf(exception.getMessage()), exception);
-                default -> exception;
-            };
         }
     }
 

@@ -1,0 +1,8 @@
+# A denied token exited with 1, and three bad inputs ended in a stack trace
+
+- **Found by** an independent test of the clients and tools.
+- **Symptoms.** The `cluster` commands, `fleet` and `dashboard` exited with 1 for a denied token, which a script takes for an unavailable cluster.
+  A token with a line break, an `httpUrl` without a scheme and a time beyond the range of milliseconds ended in a stack trace, and the first printed the token.
+- **Cause.** Three classes mapped a client's failure to an exit code, and only one looked at its kind. The three inputs reached the JDK unchecked.
+- **Fix.** `Main` maps every client failure, and converts every option that is a time. The token and the address are checked where they are read.
+- **Tests.** Seven cases of `CallerEnvironmentTest` failed without the fix.
