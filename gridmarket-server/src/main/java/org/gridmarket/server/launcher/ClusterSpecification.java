@@ -108,12 +108,12 @@ public record ClusterSpecification(
     List<Member> listNewMembers(ControlState state) {
         Map<String, Integer> nextPortsByHost = new HashMap<>();
         state.getMembersList()
-                .forEach(member -> nextPortsByHost.merge(member.getHost(), member.getPeerPort() + 1, Math::max));
+                .forEach(member -> nextPortsByHost.merge(getPortOwner(member.getHost()), member.getPeerPort() + 1, Math::max));
         List<Member> members = new ArrayList<>();
         for (String host : hosts) {
-            int firstPort = nextPortsByHost.getOrDefault(host, basePort);
+            int firstPort = nextPortsByHost.getOrDefault(getPortOwner(host), basePort);
             InputBounds.checkRange("base port", firstPort, 1, MemberAddresses.MAX_PORT + 1 - PORTS_PER_NODE);
-            nextPortsByHost.put(host, firstPort + PORTS_PER_NODE);
+            nextPortsByHost.put(getPortOwner(host), firstPort + PORTS_PER_NODE);
             members.add(Member.newBuilder()
                     .setId(formatNodeId(state.getMembersCount() + state.getRemovedMemberIdsCount() + members.size()))
                     .setHost(host)
@@ -124,6 +124,11 @@ public record ClusterSpecification(
                     .build());
         }
         return members;
+    }
+
+    /** Returns one name for {@code localhost} and the addresses to which it can resolve, because their nodes compete for ports. */
+    private static String getPortOwner(String host) {
+        return host.equals("127.0.0.1") || host.equals("::1") ? "localhost" : host;
     }
 
     private boolean isLoopbackOnly() {

@@ -11,6 +11,8 @@ import java.util.Collections;
 import java.util.List;
 import org.gridmarket.client.GridClient;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.protocol.control.ControlState;
+import org.gridmarket.protocol.control.Member;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +36,20 @@ class NodeAdditionTest {
     @ValueSource(strings = {"node-1.example", "Node1", "a.example.", "192.0.2.1", "2001:db8::1"})
     void hostNameOrAddressIsAccepted(String host) {
         assertThat(createSpecification(host).listMembers()).hasSize(1);
+    }
+
+    @Test
+    void localhostSharesItsPortsWithTheLoopbackAddresses() {
+        ClusterSpecification specification = new ClusterSpecification(
+                List.of("127.0.0.1", "localhost", "::1", "127.0.0.2"), 7400, 0, TestClusters.CLOCK, false);
+        ControlState state = ControlState.newBuilder()
+                .addAllMembers(specification.listMembers())
+                .build();
+
+        assertThat(state.getMembersList()).extracting(Member::getHttpPort).containsExactly(7400, 7403, 7406, 7400);
+        assertThat(specification.listNewMembers(state))
+                .extracting(Member::getHttpPort)
+                .containsExactly(7409, 7412, 7415, 7403);
     }
 
     @Test
