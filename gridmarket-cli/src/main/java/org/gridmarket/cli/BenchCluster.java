@@ -24,6 +24,7 @@ import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.Load;
 import org.gridmarket.replication.CpuCores;
+import org.gridmarket.server.launcher.ClusterException;
 import org.gridmarket.server.launcher.ClusterMaintenance;
 import org.gridmarket.server.launcher.ClusterMonitor;
 import org.gridmarket.server.launcher.LocalCluster;
@@ -81,7 +82,7 @@ final class BenchCluster {
             names = "--data-directory",
             paramLabel = "DIRECTORY",
             description =
-                    "A new directory in which to keep the nodes' data, for audit. By default the data lies beside the output and is deleted.")
+                    "A new directory in which to keep the nodes' data, for audit. By default the data lies beside the output and is deleted, unless the cluster fails.")
     private @Nullable Path dataDirectory;
 
     /** The first load machine loads {@code scenario} unless the cluster holds it, and the others wait for that. */
@@ -161,6 +162,7 @@ final class BenchCluster {
         // The system's temporary directory may be in memory, where fsync costs nothing.
         Path directory =
                 dataDirectory != null ? dataDirectory : Files.createTempDirectory(outputDirectory, "bench-data-");
+        boolean keepsDirectory = dataDirectory != null;
         try (LocalCluster cluster = LocalCluster.start(
                 createOptions(directory, clockStartMillis)
                         .withJvmOptions(listJvmOptions(assignment.isPresent()))
@@ -168,8 +170,12 @@ final class BenchCluster {
                                 assignment.map(CoreAssignment::nodeCpuLists).orElse(List.of())),
                 scenario)) {
             return measureCluster(cluster.getClusterFile(), assignment.isPresent(), run);
+        } catch (ClusterException exception) {
+            // Its message can name a node's log.
+            keepsDirectory = true;
+            throw exception;
         } finally {
-            if (dataDirectory == null) {
+            if (!keepsDirectory) {
                 MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
             }
         }

@@ -27,6 +27,7 @@ import org.gridmarket.cli.operator.UploadCommands;
 import org.gridmarket.cli.options.Invocation;
 import org.gridmarket.client.ClientException;
 import org.gridmarket.core.InvalidInputException;
+import org.gridmarket.server.launcher.ClusterException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -44,7 +45,9 @@ public final class Main implements Invocation {
     public static final int EXIT_BAD_INPUT = 2;
 
     private static final Set<ClientException.Kind> BAD_INPUT_KINDS = Set.of(
-            ClientException.Kind.UNAUTHENTICATED, ClientException.Kind.PERMISSION_DENIED, ClientException.Kind.NOT_FOUND);
+            ClientException.Kind.UNAUTHENTICATED,
+            ClientException.Kind.PERMISSION_DENIED,
+            ClientException.Kind.NOT_FOUND);
 
     /** In the order of the usage text. */
     private static final List<Class<?>> SUBCOMMANDS = List.of(
@@ -156,12 +159,12 @@ public final class Main implements Invocation {
             errorOutput.println("error: " + (cause.getClass() == IOException.class ? cause.getMessage() : cause));
             return EXIT_FAILED_CHECK;
         }
-        if (!(exception instanceof InvalidInputException || exception instanceof ClientException)) {
+        boolean isBadInput = exception instanceof InvalidInputException
+                || (exception instanceof ClientException failure && BAD_INPUT_KINDS.contains(failure.getKind()));
+        if (!(isBadInput || exception instanceof ClientException || exception instanceof ClusterException)) {
             throw exception;
         }
         errorOutput.println("error: " + exception.getMessage());
-        return exception instanceof ClientException failure && !BAD_INPUT_KINDS.contains(failure.getKind())
-                ? EXIT_FAILED_CHECK
-                : EXIT_BAD_INPUT;
+        return isBadInput ? EXIT_BAD_INPUT : EXIT_FAILED_CHECK;
     }
 }

@@ -119,9 +119,9 @@ class CallerEnvironmentTest {
                 "fleet SCENARIO --output-directory=OUTPUT"
             })
     void deniedTokenIsBadInput(String command) {
-        String arguments = command.replace("SCENARIO", SCENARIO_DIRECTORY.toString())
-                        .replace("OUTPUT", directory.toString())
-                + " --cluster=" + cluster.getClusterFilePath() + " --token=wrong";
+        String arguments =
+                command.replace("SCENARIO", SCENARIO_DIRECTORY.toString()).replace("OUTPUT", directory.toString())
+                        + " --cluster=" + cluster.getClusterFilePath() + " --token=wrong";
 
         assertThat(runCommand(2, (Object[]) arguments.split(" ", -1))).contains("unknown or revoked");
     }
@@ -131,6 +131,24 @@ class CallerEnvironmentTest {
         assertThat(runCommand(2, "quote", "north-1", "--cluster=" + cluster.getClusterFilePath(), "--token=two\nlines"))
                 .contains("ASCII")
                 .doesNotContain("lines");
+    }
+
+    @Test
+    void benchNamesTheLogOfANodeThatCannotStart() {
+        // No machine has that core, so the benchmark pins no process.
+        String output = runCommand(
+                1,
+                "bench",
+                "--devices=400",
+                "--first-core=100000",
+                "--node-java-option=-XX:+UnknownOption",
+                "--output=" + directory.resolve("result.json"));
+
+        String error = output.substring(output.indexOf("error: node-")).strip();
+        assertThat(error).hasLineCount(1);
+        assertThat(Path.of(error.substring(error.indexOf(directory.toString()))))
+                .content()
+                .contains("UnknownOption");
     }
 
     @Test

@@ -70,8 +70,7 @@ public final class InvoiceOwners {
     }
 
     private LongFunction<String> createTimeline(List<Owner> deviceOwners) {
-        NavigableMap<Long, Invoice> invoicesByStart =
-                new TreeMap<>(Map.of(Long.MIN_VALUE, createInvoice(List.of())));
+        NavigableMap<Long, Invoice> invoicesByStart = new TreeMap<>(Map.of(Long.MIN_VALUE, createInvoice(List.of())));
         deviceOwners.stream()
                 .flatMapToLong(owner -> LongStream.of(owner.startMillis(), owner.endMillis()))
                 .forEach(millis -> {

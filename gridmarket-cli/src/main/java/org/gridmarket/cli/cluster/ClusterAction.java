@@ -5,12 +5,11 @@ import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.concurrent.Callable;
 import org.gridmarket.cli.options.Invocation;
-import org.gridmarket.server.launcher.ClusterException;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
-/** A command that reports a cluster's failure as one line and exit code 1. */
+/** A command on a cluster, with the time at which it started. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public abstract class ClusterAction implements Callable<Integer> {
     @Spec
@@ -33,11 +32,6 @@ public abstract class ClusterAction implements Callable<Integer> {
     @Override
     public Integer call() throws Exception {
         startTime = Instant.now().minusMillis(((Invocation) spec.root().userObject()).getStartupMillis());
-        try {
-            return execute(spec.commandLine().getOut()) ? ExitCode.OK : ExitCode.SOFTWARE;
-        } catch (ClusterException exception) {
-            getErrorOutput().println("error: " + exception.getMessage());
-            return ExitCode.SOFTWARE;
-        }
+        return execute(spec.commandLine().getOut()) ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 }

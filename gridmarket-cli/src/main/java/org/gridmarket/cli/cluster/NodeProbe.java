@@ -58,7 +58,9 @@ public final class NodeProbe {
 
     private static HttpRequest createProbeRequest(String url) {
         try {
-            return HttpRequest.newBuilder(URI.create(url + "/healthz")).timeout(TIMEOUT).build();
+            return HttpRequest.newBuilder(URI.create(url + "/healthz"))
+                    .timeout(TIMEOUT)
+                    .build();
         } catch (IllegalArgumentException exception) {
             throw new InvalidInputException(
                     "httpUrl '" + url + "' is invalid: expected a URL such as https://a.example:7400", exception);

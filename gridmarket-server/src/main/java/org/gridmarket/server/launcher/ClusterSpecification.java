@@ -108,7 +108,8 @@ public record ClusterSpecification(
     List<Member> listNewMembers(ControlState state) {
         Map<String, Integer> nextPortsByHost = new HashMap<>();
         state.getMembersList()
-                .forEach(member -> nextPortsByHost.merge(getPortOwner(member.getHost()), member.getPeerPort() + 1, Math::max));
+                .forEach(member ->
+                        nextPortsByHost.merge(getPortOwner(member.getHost()), member.getPeerPort() + 1, Math::max));
         List<Member> members = new ArrayList<>();
         for (String host : hosts) {
             int firstPort = nextPortsByHost.getOrDefault(getPortOwner(host), basePort);

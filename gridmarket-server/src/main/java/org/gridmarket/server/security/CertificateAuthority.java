@@ -84,8 +84,8 @@ public final class CertificateAuthority {
             throw new IOException("expected an X.509 certificate and a PKCS #8 private key in PEM form");
         }
         JcaPEMKeyConverter converter = new JcaPEMKeyConverter();
-        KeyPair keyPair =
-                new KeyPair(converter.getPublicKey(certificate.getSubjectPublicKeyInfo()), converter.getPrivateKey(key));
+        KeyPair keyPair = new KeyPair(
+                converter.getPublicKey(certificate.getSubjectPublicKeyInfo()), converter.getPrivateKey(key));
         if (!isMatchingPair(keyPair)) {
             throw new IOException("the private key does not belong to the certificate, but to another authority");
         }
