@@ -18,6 +18,9 @@ One source for each state was rejected. If a verified follower then diverges, a 
 - **Cost:** a snapshot has 16 hashes more. A dispute that a slow standby would have decided also restarts the follower.
 - **Wrong guess:** that two confirming reports mean two running peers. The last report of a stopped node started a recovery, which then waited for that node.
 
+On real processes, a planted `skipped-inputs` file made one node skip three entries of each shard while another node was down. The longest wait for an order and its cancel was 5.0 s, on a nearly empty shard.
+The cluster was healthy 12 s after the third node's start, only the faulty node had a quarantine, and `audit` passed. That is one run.
+
 Two replicas can share a fault. They recover in turn, because a damaged replica answers no probe, and each would wait for the other.
 
 ## The replay covered up to 1.75 days

@@ -6,6 +6,7 @@
 - **Fix:** a replica reports for how long each of its restarts has failed again. Its node is replaced once that reaches the replacement delay. So is an absent node that answers but does not serve.
   The first five failures do not count, because a dispute or a skipped input restarts a replica on purpose.
 - **Test:** `MaintenanceTest.spareReplacesARunningNodeWhoseReplicaKeepsFailing`, which timed out without the fix. No test has a node that does not serve.
+  A real node with `ENOSPC` on every write was replaced after 36 s, in one run. Meanwhile `cluster status` exited with 1, and its `ready` was 0.
 - **Cost:** a leader asks an absent member for its status twice a second.
 
 The leader's own view does not suffice: a replica on a full disk answers heartbeats between two failures.

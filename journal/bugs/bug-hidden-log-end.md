@@ -6,6 +6,7 @@
 - **Fix:** the last readable header is a lower bound, as it is before a block of wrong bytes. With one damaged disk, the other two have every committed entry, so the replica recovers if a peer has reached that bound.
   It still waits where the peers suggest a second fault: one is empty, or over 64 KiB are hidden and their logs end over 64 entries apart.
 - **Tests:** `UnreadableFileTest.groupRestartsAlthoughAFailedReadHidesTheEndOfOneLog`, which timed out without the fix, `PeerLogStatesTest` and `SegmentTailTest`.
+  Real nodes, one with `EIO` on all log files of a shard until their quarantine, were healthy 13 s after a kill of the cell, in one run.
 - **Cost:** with a second fault, an old disk on one peer, entries can be lost that begin in the unreadable bytes and that the other peer lacks. The quarantine keeps them.
 
 No rule avoids both the wait and that loss. A peer that never received an entry looks like one that was rolled back to before it, and the only other witness is unreadable.
