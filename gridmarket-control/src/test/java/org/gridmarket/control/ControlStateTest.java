@@ -93,7 +93,7 @@ class ControlStateTest {
         assertThatThrownBy(() -> ControlChanges.createToken(INITIAL, createToken("operator", Role.READ_ONLY)))
                 .hasMessageContaining("already exists");
         assertThatThrownBy(() -> createToken("unscoped", Role.AGGREGATOR))
-                .hasMessageContaining("needs an aggregatorId (--aggregator-id) or deviceIdPrefixes");
+                .hasMessageContaining("without an aggregatorId (--aggregator-id) or deviceIdPrefixes");
         assertThatThrownBy(() -> createToken("unset", Role.ROLE_UNSPECIFIED)).hasMessageContaining("unknown role");
     }
 

@@ -93,7 +93,7 @@ public final class Tokens {
             checkAttribute(
                     scope,
                     scope.getDeviceIdPrefixesCount() > 0,
-                    "the aggregator role, which needs an aggregatorId (--aggregator-id) or deviceIdPrefixes (--device-prefix)");
+                    "the aggregator role without an aggregatorId (--aggregator-id) or deviceIdPrefixes (--device-prefix)");
             InputBounds.checkRange(
                     "device id prefix count", scope.getDeviceIdPrefixesCount(), 1, MAX_DEVICE_ID_PREFIXES);
             scope.getDeviceIdPrefixesList().forEach(prefix -> InputBounds.checkId("device id prefix", prefix));
