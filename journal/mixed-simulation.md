@@ -158,12 +158,13 @@ Later failures were all traced. The third column has the features that were adde
 | `TERMINATION` | 12,301,628 | | Opposite trades advanced by 15 W, which the check counts apart. It took a rebate for the undoing of a trade |
 | `FEEDER_CURTAILMENT_ORDER` | 13,001,861 | The same four | [Fixed](bugs/bug-gold-made-room-beside-silver.md) |
 | `CURTAILMENT_SCOPE` | 13,300,817 | | The check was wrong. An order booked the limit's slot before its feeder had heard of the limit |
+| `PROGRESS` | 11,801,587 | `MINIMUM_POWERS,SELLS,DERATINGS,SWITCHES` | [Fixed](bugs/bug-gold-minimum-lost-its-offset.md). That fix had caused it |
 | `LEVEL_ORDER` | 13,202,055 | | [Fixed](bugs/bug-gold-left-no-room-for-gold.md) |
 
 Seeds 8,605,898 and 8,501,524, and the ten untraced seeds of order, progress and termination on `4b49c89b`, pass on `5d8eab6e`. Later rules change their inputs' effects, so that proves no fix.
 
 With the fixes of these seeds, `CellBenchmark 100000 3 SEED warm:3000:20 warm:1333:20 peak:1333:40` had the same events. Side by side on a busy machine, its last phase took 36.8 and 27.8 ms/s before, and 36.4 and 26.9 after,
-on seeds 21 and 22. Messages grew by 1.4%.
+on seeds 21 and 22. That build also had a column of signals that was later [undone](bugs/bug-revision-bypassed-rationing.md#buyers-on-other-feeders), with which messages grew by 1.4%.
 
 ## Sustained load
 

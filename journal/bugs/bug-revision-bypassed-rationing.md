@@ -21,14 +21,12 @@ With all of this round's changes of releases, `CellBenchmark` at 100,000 devices
 
 ## Buyers on other feeders
 
-**Cause.** A parent returns the seller's pledge as soon as the gross flow fits its limit, and the seller's feeder knew nothing of its siblings' fills.
+This is open, and `cancelledSaleLeavesTheHoldbackOfBuyersOnAnotherFeeder` is an expected failure. A parent returns the seller's pledge as soon as the gross flow fits its limit, and the seller's feeder knows nothing of its siblings' fills.
 
-**Fix.** A signal has the position up to which the child may release, if the child has more opposite fills than that allows. Each level, with the lower ones, must stay within its holdback at every ancestor.
-Using only the lowest level, as a feeder does, was rejected: one bronze fill below a substation would then keep every sale there from a cancel once gold had passed 55%.
+**Attempt, in b03c54a7.** A signal had the position up to which the child may release. Each level, with the lower ones, had to stay within its holdback at every ancestor.
+That test passed, also below a root on five shards, and 12,000 mixed seeds had no failure that came from it.
 
-**Test.** `cancelledSaleLeavesTheHoldbackOfBuyersOnAnotherFeeder` was an expected failure, and the four cases of `saleThatTheRootsHoldbackKeepsIsReleasedLater` failed without the fix.
-The mixed simulation's `PENDING_RELEASE` now allows for the holdback of the fills below each node, and not only of those on the feeder.
+**Why it was undone.** The parent also counted fills that were themselves cancelled. In `OffsetFillsTest`, a cancelled sale waited for a buy's release, and that release waited for the export holdback because of the sale.
+Both stayed firm until the holdback opened, which is worse than the bypass. Sellers on several feeders who cancelled within one round trip could also each use the same room.
 
-**Cost.** A signal's row has a ninth column, in format 5. A parent clears a row at each change while it limits releases.
-
-**Open.** Sellers on several feeders who cancel within one round trip can each use the same room, which an expected failure shows. Dividing the room between them was not built: every lone cancel above its share would wait for a new signal.
+**Next.** A summary needs the power of each row that waits for its release. The requests in the opposite row do not give it, since the limit itself caps them.

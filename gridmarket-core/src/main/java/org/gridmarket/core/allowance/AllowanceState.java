@@ -301,13 +301,6 @@ public final class AllowanceState {
         return Math.min(getOwnLimit(row), Signal.toggleMaxAllowance(link.getIncoming(row, Signal.MAX_ALLOWANCE)));
     }
 
-    /** Returns the {@link Signal#RELEASE_LIMIT}, or {@link Integer#MAX_VALUE}. It ends at the gate even without a signal. */
-    public int getReleaseLimit(int row) {
-        return (rows.get(row, Row.TERMS) & Signal.RELEASE_LIMITED) == 0 || horizon.hasReachedGate(Horizon.toSlot(row))
-                ? Integer.MAX_VALUE
-                : link.getIncoming(row, Signal.RELEASE_LIMIT);
-    }
-
     /** Returns whether the slot of {@code row} is open, and no recovery or curtailment needs its headroom. */
     public boolean allowsRelief(int row, Allocator allocator) {
         int oppositeRow = Horizon.toOppositeRow(row);

@@ -711,7 +711,7 @@ public final class Link {
     }
 
     private void readOrWriteRows(RowStore rows, boolean isSummary, Codec codec) {
-        if (codec.hasFieldsOf(5)) {
+        if (codec.hasFieldsOf(isSummary ? 5 : 4)) {
             rows.readOrWriteFields(codec);
         } else if (isSummary) {
             LegacyTables.readSummaries(codec, rows, Summary.RELEASED, count -> createSummaryStore(horizon, count));

@@ -23,10 +23,7 @@ public final class Signal {
     /** With {@link #MANDATORY} or {@link #CURTAIL_ALL}, the {@linkplain CurtailmentCauses cause} of that order. */
     public static final int CAUSE = 7;
 
-    /** With {@link #RELEASE_LIMITED}, the position up to which the child's releases leave the ancestors' holdback free. */
-    public static final int RELEASE_LIMIT = 8;
-
-    static final int COLUMN_COUNT = 9;
+    static final int COLUMN_COUNT = 8;
 
     /** The flag in {@link #TERMS} that orders the child to curtail down to its target. */
     public static final int MANDATORY = 2;
@@ -66,9 +63,6 @@ public final class Signal {
 
     /** The flag in {@link #TERMS} that says that the target does not meet the child's own {@link Summary#GOLD_CLAIM}. */
     public static final int CLAIM_DENIED = 1 << 25;
-
-    /** The flag in {@link #TERMS} that says that {@link #RELEASE_LIMIT} applies. */
-    public static final int RELEASE_LIMITED = 1 << 28;
 
     private static final int KEPT_LEVEL_SHIFT = 26;
 

@@ -24,7 +24,6 @@ final class CurveBuilder {
     private final Book book;
     private final Horizon horizon;
     private final ReliefQuoter reliefQuoter;
-    private final Releaser releaser;
     private final QueuedDemand demand;
     private final DemandCollector collector;
     private final Curve curve;
@@ -37,7 +36,6 @@ final class CurveBuilder {
     CurveBuilder(Book book, Matcher matcher, ReliefQuoter reliefQuoter, Releaser releaser) {
         this.book = book;
         this.reliefQuoter = reliefQuoter;
-        this.releaser = releaser;
         horizon = book.horizon;
         demand = book.scratch.queuedDemand;
         collector = new DemandCollector(book, matcher, reliefQuoter, releaser);
@@ -177,8 +175,6 @@ final class CurveBuilder {
         return book.allowanceState.isWorthReporting(row, Summary.FLOOR, book.positions.getFloor(row))
                 || inputs.get(row, ENERGY_PRICE) != book.allowanceState.getEnergyPrice(row)
                 || hasNewLimit(row)
-                // The release limit caps the request.
-                || releaser.awaitsHeadroom(row)
                 // Such a limit caps the requests by the floor, so a release can create one.
                 || !book.partSlotLimits.getLimits(row).isEmpty()
                 || (book.hasReportedQueue(row)

@@ -197,10 +197,6 @@ final class Releaser {
         return watts;
     }
 
-    boolean awaitsHeadroom(int row) {
-        return awaitedRows.get(row);
-    }
-
     void retryAll() {
         retryDue = true;
     }

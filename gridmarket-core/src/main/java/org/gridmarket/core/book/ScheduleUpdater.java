@@ -301,8 +301,7 @@ final class ScheduleUpdater {
                 : book.partSlotLimits.getCapacityWatts(row) - book.positions.getWatts(row);
         long watts = Math.max(0, Math.min(limit - book.positions.getWatts(row), partSlotWatts));
         return kind == FillKind.CURTAILMENT
-                        || book.positions.getWatts(row) + schedule.getWatts(fill)
-                                <= Math.min(0, book.allowanceState.getReleaseLimit(row))
+                        || book.positions.getWatts(row) + schedule.getWatts(fill) <= 0
                         || book.hasForcedRelease(order)
                 ? watts
                 : Math.min(watts, book.availability.getReleasableWatts(row));

@@ -276,8 +276,8 @@ final class SlotAvailability {
     }
 
     /**
-     * Returns the power by which releases may raise {@code row} under the holdback of the feeder's maximum flow, for the lowest level that holds
-     * fills there, and under that of the ancestors' other fills. Otherwise a cancelled sale would leave its buyers more than they could book.
+     * Returns the power by which releases may raise {@code row} under the holdback of the feeder's maximum flow, for the lowest level that
+     * holds fills there. Otherwise a cancelled sale would leave its buyers more than they could book.
      */
     long getReleasableWatts(int row) {
         int level = ServiceLevel.BRONZE.ordinal();
@@ -286,10 +286,7 @@ final class SlotAvailability {
         }
         long limit = allowanceState.canReachRoot() ? allowanceState.getMaxFlow(row) : allowanceState.getOwnLimit(row);
         long openWatts = level < 0 ? limit : policy.applyHoldback(limit, Horizon.toSlot(row), level);
-        long maxWatts = Math.min(
-                openWatts == limit ? Integer.MAX_VALUE : openWatts,
-                allowanceState.canReachRoot() ? allowanceState.getReleaseLimit(row) : Integer.MAX_VALUE);
-        return maxWatts == Integer.MAX_VALUE ? maxWatts : Math.max(0, maxWatts - positions.getWatts(row));
+        return openWatts == limit ? Integer.MAX_VALUE : Math.max(0, openWatts - positions.getWatts(row));
     }
 
     /** Returns the first slot from {@code slot} on with almost no headroom in either direction, or -1. */

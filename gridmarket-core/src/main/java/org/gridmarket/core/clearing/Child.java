@@ -172,21 +172,11 @@ final class Child {
     /** Signals the floor plus {@code unsoldWatts}. A value that separates no orders is left out, which saves its messages. */
     void setMaxAllowance(int row, long unsoldWatts) {
         long watts = getSummary(row, Summary.FLOOR) + unsoldWatts;
-        // In a gross row, the child also has what its own opposite fills free.
-        boolean separates = watts > link.getIncoming(row, Summary.FLOOR) && watts < getSummary(row, Summary.CAPACITY);
+        // In a gross row, here or below, a feeder also has what its own opposite fills free.
+        long flowWatts = Math.min(link.getIncoming(row, Summary.FLOOR), link.getIncoming(row, Summary.POSITION));
+        boolean separates = watts > flowWatts && watts < getSummary(row, Summary.CAPACITY);
         link.setOutgoing(
                 row, Signal.MAX_ALLOWANCE, Signal.toggleMaxAllowance(separates ? (int) watts : Integer.MAX_VALUE));
-    }
-
-    /** Signals that releases may raise the position by only {@code watts}, if the child has more to release. Returns the flag for its terms. */
-    int setReleaseLimit(int row, long watts) {
-        boolean isLimited = Math.max(0, watts)
-                < Summary.sumSoldWatts(0, level -> getSummary(Horizon.toOppositeRow(row), Summary.SOLD + level));
-        link.setOutgoing(
-                row,
-                Signal.RELEASE_LIMIT,
-                isLimited ? IntegerMath.saturate(getSummary(row, Summary.POSITION) + watts) : 0);
-        return isLimited ? Signal.RELEASE_LIMITED : 0;
     }
 
     /** Signals the floor at which the child has freed {@code missingWatts}. In a gross row, a floor below 0 frees nothing. */

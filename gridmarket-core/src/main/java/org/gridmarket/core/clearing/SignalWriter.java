@@ -49,11 +49,9 @@ final class SignalWriter {
     /** Returns whether the summed curve calls for another rent, holdback or curtailment than the children have. */
     boolean hasOutdatedTerms(int row, Curve sum) {
         return exceedsCurtailmentLimit(row)
-                || limitsReleases(row, sum)
                 || (children.length > 0
                         && computeTerms(row, sum)
-                                != (children[0].getLink().getOutgoing(row, Signal.TERMS)
-                                        & ~(Signal.CLAIM_DENIED | Signal.RELEASE_LIMITED)));
+                                != (children[0].getLink().getOutgoing(row, Signal.TERMS) & ~Signal.CLAIM_DENIED));
     }
 
     boolean startsCurtailment(int row) {
@@ -106,7 +104,6 @@ final class SignalWriter {
 
         long unsoldWatts = allowanceState.getMaxFlow(row) - sum.get(Summary.FLOOR);
         long missingWatts = computeMissingGoldWatts(row, sum, unsoldWatts);
-        long releasableWatts = computeReleasableWatts(row, sum);
         if (curtailing || (terms & Signal.CURTAIL_ALL) != 0) {
             signalCause(row, sum);
         }
@@ -116,31 +113,8 @@ final class SignalWriter {
             if ((terms & Signal.GOLD_OVERSIZED) != 0) {
                 children[index].setGoldFloor(row, missingWatts);
             }
-            int childTerms = terms | children[index].setReleaseLimit(row, releasableWatts);
-            children[index].setTerms(
-                    row, curtailing ? childTerms | children[index].computeCurtailmentFlags(row) : childTerms);
+            children[index].setTerms(row, curtailing ? terms | children[index].computeCurtailmentFlags(row) : terms);
         }
-    }
-
-    private boolean limitsReleases(int row, Curve sum) {
-        long oppositeWatts =
-                Summary.sumSoldWatts(0, level -> sums.get(Horizon.toOppositeRow(row), Summary.SOLD + level));
-        return oppositeWatts > 0 && computeReleasableWatts(row, sum) < oppositeWatts;
-    }
-
-    /** Returns the rise of the flow after which each level, with the lower ones, still holds only what it could book here and above. */
-    private long computeReleasableWatts(int row, Curve sum) {
-        long ownLimit = allowanceState.getOwnLimit(row);
-        long flowWatts = sum.get(Summary.POSITION);
-        long watts = allowanceState.getReleaseLimit(row) - flowWatts;
-        for (int level = 0; level < Summary.SERVICE_LEVEL_COUNT; level++) {
-            long openWatts = Holdback.computeOpenWatts(horizon, ownLimit, Horizon.toSlot(row), level);
-            if (openWatts < ownLimit && sum.get(Summary.SOLD + level) > 0) {
-                watts = Math.min(watts, openWatts - flowWatts);
-            }
-            flowWatts -= sum.get(Summary.SOLD + level);
-        }
-        return watts;
     }
 
     /**

@@ -17,12 +17,7 @@ public final class LegacyTables {
     private LegacyTables() {}
 
     public static void readSignals(Codec reader, RowStore rows) {
-        copyRows(
-                reader,
-                new Table(rows.getRowCount(), reader.getVersion() == 4 ? 8 : reader.getVersion() == 3 ? 6 : 4),
-                rows,
-                0,
-                0);
+        copyRows(reader, new Table(rows.getRowCount(), reader.getVersion() == 3 ? 6 : 4), rows, 0, 0);
     }
 
     /**

@@ -142,7 +142,8 @@ final class IdleChecker {
                             order.feeder,
                             watts,
                             expectsNetting,
-                            node -> computeDeadbandWatts(slot) + computeHoldbackWatts(node, slot, direction));
+                            node -> computeDeadbandWatts(slot)
+                                    + computeHoldbackWatts(node, order.feeder, slot, direction));
                     results.add(new Result(Check.PENDING_RELEASE, !fits, description));
                 }
                 continue;
@@ -172,13 +173,13 @@ final class IdleChecker {
         }
     }
 
-    /** Returns the holdback of the node's capacity for the lowest level that has fills in {@code direction} below it. */
-    private long computeHoldbackWatts(NodeLedger node, int slot, Direction direction) {
+    /** Returns the holdback of the node's capacity for the lowest level that has fills in {@code direction} on {@code feeder}. */
+    private long computeHoldbackWatts(NodeLedger node, NodeLedger feeder, int slot, Direction direction) {
         if (!isBeforeGate(slot) || !features.contains(Feature.HOLDBACK)) {
             return 0;
         }
         int levelCount = ledger.ordersById.values().stream()
-                .filter(order -> order.feeder.path.contains(node)
+                .filter(order -> order.feeder.equals(feeder)
                         && order.getDirection() == direction
                         && order.summarizePower(slot, nowMillis).getMax() > 0)
                 .mapToInt(order -> ServiceLevel.ALL.indexOf(order.terms.serviceLevel()) + 1)

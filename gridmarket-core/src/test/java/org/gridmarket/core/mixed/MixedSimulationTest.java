@@ -147,6 +147,8 @@ class MixedSimulationTest {
     @Test
     void goldMinimumThatNoGrantCanMeetLeavesTheFeedersOffsetToLowerLevels() {
         assertAllChecksHold(2_214_472);
+        assertAllChecksHold(
+                Set.of(Feature.MINIMUM_POWERS, Feature.SELLS, Feature.DERATINGS, Feature.SWITCHES), 11_801_587);
     }
 
     @Test
