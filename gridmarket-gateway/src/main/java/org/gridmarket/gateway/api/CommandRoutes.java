@@ -1,5 +1,8 @@
 package org.gridmarket.gateway.api;
 
+import com.google.common.math.IntMath;
+import java.math.RoundingMode;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -7,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpMethod;
 import org.eclipse.jetty.http.HttpStatus;
@@ -38,17 +42,26 @@ final class CommandRoutes {
     /** A schedule change takes under 200 bytes of JSON. A response with more changes is streamed. */
     private static final int MAX_BUFFERED_CHANGES = 16_384;
 
+    private static final Duration MAX_BATCH_WAIT = Duration.ofSeconds(10);
+    private static final Duration MAX_BATCH_TURN = Duration.ofSeconds(3);
+
     private CommandRoutes() {}
 
     /** A command's result, whose JSON is built only when it is encoded. */
-    private record DeferredResult(int changeCount, Supplier<Object> json) {
+    private record DeferredResult(int changeCount, boolean isOverloaded, Supplier<Object> json) {
         static DeferredResult ofDecision(DeviceEvent decision) {
             return new DeferredResult(
-                    decision.getChangeCount(), () -> new ResultJson(HttpStatus.OK_200, EventJson.of(decision), null));
+                    decision.getChangeCount(),
+                    false,
+                    () -> new ResultJson(HttpStatus.OK_200, EventJson.of(decision), null));
         }
 
         static DeferredResult ofFailure(Throwable cause) {
-            return new DeferredResult(0, () -> ResultJson.ofFailure(cause));
+            return new DeferredResult(
+                    0,
+                    Futures.unwrap(cause) instanceof ClientException exception
+                            && exception.getKind() == ClientException.Kind.OVERLOADED,
+                    () -> ResultJson.ofFailure(cause));
         }
     }
 
@@ -65,18 +78,34 @@ final class CommandRoutes {
 
     static void addTo(Gateway gateway) {
         gateway.add(HttpMethod.POST, "/v1/devices/{deviceId}/commands{?feederId}", CommandRoutes::submitCommand);
-        gateway.add(HttpMethod.POST, BATCH_PATH, CommandRoutes::submitBatch);
+        BatchQueue batches = new BatchQueue(MAX_BATCH_WAIT, MAX_BATCH_TURN);
+        gateway.add(HttpMethod.POST, BATCH_PATH, (request, client) -> {
+            request.requireCaller().requireTrader();
+            return batches.runInTurn(
+                    request.requireCaller().name(),
+                    request.getBodyBytes(),
+                    request.getWorker(),
+                    byteRelease -> submitBatch(request, client, byteRelease));
+        });
     }
 
-    private static CompletableFuture<Response> submitBatch(Request request, GridClient client) {
-        request.requireCaller().requireTrader();
+    private static CompletableFuture<Response> submitBatch(
+            Request request, GridClient client, IntConsumer byteRelease) {
         Field list = request.parseJsonBody().asObject("commands").get("commands");
         List<Field> items = list.asList(item -> item);
         if (items.size() > WireLimits.MAX_BATCH_COMMANDS) {
             throw list.reject("expected at most " + WireLimits.MAX_BATCH_COMMANDS + " commands, got " + items.size());
         }
+        int itemBytes = IntMath.divide(request.getBodyBytes(), Math.max(1, items.size()), RoundingMode.CEILING);
         Set<String> unroutedDeviceIds = new HashSet<>();
-        return Futures.gather(items, item -> submitItem(item, request.requireCaller(), client, unroutedDeviceIds))
+        // A refused command keeps its part of the turn, so refusals slow the queue instead of emptying it.
+        return Futures.gather(
+                        items,
+                        item -> submitItem(item, request.requireCaller(), client, unroutedDeviceIds)
+                                .thenApply(result -> {
+                                    byteRelease.accept(result.isOverloaded() ? 0 : itemBytes);
+                                    return result;
+                                }))
                 .thenApply(results -> createBatchResponse(results.values()));
     }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
@@ -32,6 +33,7 @@ public final class Request {
     private final @Nullable Caller caller;
     private final ChangeOrigin origin;
     private final BooleanSupplier isCallerGone;
+    private final Executor worker;
     private boolean hasTimeout = true;
 
     /** Throws an exception if {@code route} needs a token, or does not declare one of the query parameters. */
@@ -42,7 +44,9 @@ public final class Request {
             byte[] body,
             @Nullable Caller caller,
             ChangeOrigin origin,
-            BooleanSupplier isCallerGone) {
+            BooleanSupplier isCallerGone,
+            Executor worker) {
+        this.worker = worker;
         this.isCallerGone = isCallerGone;
         this.headers = headers;
         this.encodedPathParameters = route.path().getPathParams(uri.getPath());
@@ -102,6 +106,15 @@ public final class Request {
     /** As {@link #parseJsonBody}, but an absent body is an empty object. */
     Field parseOptionalJsonBody() {
         return body.length == 0 ? Field.ofBody(JsonNodeFactory.instance.objectNode()) : parseJsonBody();
+    }
+
+    public int getBodyBytes() {
+        return body.length;
+    }
+
+    /** Returns the executor for a parse or an encoding that starts after the handler has returned. */
+    public Executor getWorker() {
+        return worker;
     }
 
     public String getBodyText() {

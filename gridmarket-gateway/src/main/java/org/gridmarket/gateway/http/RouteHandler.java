@@ -193,7 +193,8 @@ final class RouteHandler extends Handler.Abstract {
         private CompletableFuture<Response> callHandler(byte[] body) {
             Router.Route route = router.getRoute(getMethod(), path);
             ChangeOrigin origin = new ChangeOrigin(stallStartNanos.orElse(readNanos), disconnection::isAbandoned);
-            Request request = new Request(route, getHttpURI(), getHeaders(), body, caller, origin, this::isCallerGone);
+            Request request = new Request(
+                    route, getHttpURI(), getHeaders(), body, caller, origin, this::isCallerGone, this::executeTask);
             handlerResponse = route.handler().handle(request);
             // The copy keeps the timeout from failing a future that the handler shares between requests.
             CompletableFuture<Response> response = handlerResponse.copy();
