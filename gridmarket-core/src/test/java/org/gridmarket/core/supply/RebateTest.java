@@ -250,6 +250,28 @@ class RebateTest {
         assertThat(sumAmounts(grid, "a")).isEqualTo(TREE_AMOUNT);
     }
 
+    /** The buy takes the tree 1 kWh into the second tranche, and its shard into the third. */
+    @Test
+    @ExpectedFailure("a queued order whose limit the tree has reached fills at its shard's price before the round")
+    void queuedLimitOrderGetsThePriceOfTheTree() {
+        int middlePrice = 10_000;
+        grid.publishSupply(
+                "gsp",
+                toSlotMillis(0),
+                toSlotMillis(2),
+                new Tranche(LOW_PRICE, 8000),
+                new Tranche(middlePrice, 4000),
+                new Tranche(HIGH_PRICE, 400_000));
+        grid.runTicks(40);
+        grid.place("b", sell(1000).withLimitPrice(middlePrice));
+        grid.runTicks(40);
+        grid.place("a", buy(5000).withPower(10_000));
+        grid.runTicks(40);
+
+        assertThat(sumAmounts(grid, "a")).isCloseTo(4000L * LOW_PRICE + 1000L * middlePrice, within(5L * HIGH_PRICE));
+        assertThat(sumAmounts(grid, "b")).isCloseTo(-1000L * middlePrice, within(5L * HIGH_PRICE));
+    }
+
     @Test
     void queuedLimitOrderFillsOnceTheTreeHasItsPrice() {
         grid.place("b", sell(3000).withLimitPrice(HIGH_PRICE));
