@@ -53,8 +53,10 @@ class LostMoveEventsTest extends LostMoveFixture {
         moveMarkets(List.of(FEEDER_ID), firstShardId);
         placeOrder("before");
         stopSurvivor();
-        placeOrder("missed");
-        amendOrder("missed", amendmentCount);
+        // A long id makes the events of the first case exceed what one log entry holds.
+        String orderId = "missed-".repeat(9);
+        placeOrder(orderId);
+        amendOrder(orderId, amendmentCount);
         for (String shardId : Splitter.on(' ').split(laterShardIds)) {
             moveMarkets(List.of(FEEDER_ID), Integer.parseInt(shardId));
             placeOrder("on-" + shardId);
