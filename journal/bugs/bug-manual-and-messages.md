@@ -1,6 +1,7 @@
 # The manual contradicted the product, and messages hid their cause
 
 An independent test that followed the manual found the first table, a review of the promises the second, and a trial in a browser the third.
+The cases of `CallerEnvironmentTest` and `ScenarioCommandsTest` failed without the fixes. The others were not run that way.
 
 | Showed | Fix | Test |
 |---|---|---|

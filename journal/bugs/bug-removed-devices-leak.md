@@ -11,7 +11,8 @@
   An aggregator could otherwise fill the memory with records, so those beyond 100 times its quota on a shard count as enrolled. That many take about as much as one device's 64 orders.
   The device bound still counts removed devices, because it protects lines, and their buses are unknown.
 - **Tests.** `BookMemoryTest.estimateFallsAfterDevicesAreRemoved` was an expected failure. `DeviceArchiveTest` covers sequences, restarts, moves, homes, scans and the feeder's limit, and
-  `OwnershipApiTest.removedDeviceLeavesTheQuotaAndNeedsRoomToReturn` the quota.
+  `OwnershipApiTest.removedDeviceLeavesTheQuotaAndNeedsRoomToReturn` the quota. That test, and the cases of an unsettled order id and of a home's shortfall, failed with their parts of the fix taken out.
+  No test reaches 100 times a quota.
 - **Cost.** Four bytes for each enrolled device, and new fields in engine format 5. A read of an archived device decodes a block of up to 48 records.
 
 ## What must stay

@@ -7,7 +7,7 @@
   drops the link, and answers with a notice. The feeder is then replaced by a copy with two slots that no tick visits. The copy has the closed slots of the ledger, the record of changes and
   [the archived devices](bug-removed-devices-leak.md). It is still a `Market`, so queries, snapshots and moves have no second path.
 - **Lost entries.** A parent that has the link again signals, and the copy answers with its last header. A feeder that has lost its retirement is adopted like a former child after a lost switch.
-- **Also found.** A retirement released a restored device at a cancel's price if its owner had once removed it. It is now refunded what it paid (`ForcedReleaseTest.retirementRefundsADeviceThatItsOwnerHadOnceRemoved`).
+- **Also found.** A retirement released a restored device at a cancel's price if its owner had once removed it. It is now refunded what it paid (`ForcedReleaseTest.retirementRefundsADeviceThatItsOwnerHadOnceRemoved`, which failed without that).
 - **Tests.** `NetworkChangeTest.retiredMarketSendsNothingOnceItsSlotsHaveClosed` was an expected failure. `RetiredFeedersTest` covers money, restarts, moves, lost messages, and nine rollbacks.
 - **Cost.** New fields in engine format 5, and one kind of message. The parent divides the feeder's supply share, that of a 1 W rating, a round trip before the feeder's shard gives it up.
 
