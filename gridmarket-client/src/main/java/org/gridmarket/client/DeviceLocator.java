@@ -11,7 +11,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.gridmarket.core.InvalidInputException;
 import org.gridmarket.protocol.WireLimits;
 import org.gridmarket.protocol.v1.LocateDevicesRequest;
 import org.gridmarket.protocol.v1.LocateDevicesResponse;
@@ -77,19 +79,43 @@ final class DeviceLocator {
                 .thenApply(LocatedDevice::getFeederId);
     }
 
+    /** As {@link #findFeederId}, without the cache. A recovery can lose an enrolment, which may then be repeated on another feeder. */
+    CompletableFuture<String> refreshFeederId(String token, String deviceId) {
+        evictFeederId(deviceId);
+        return findFeederId(token, deviceId);
+    }
+
+    /** Runs {@code call} with the device's feeder, and again if it is refused as unknown or invalid and the cached feeder is outdated. */
+    <T> CompletableFuture<T> callWithFeederId(
+            String token, String deviceId, Function<String, CompletableFuture<T>> call) {
+        return findFeederId(token, deviceId)
+                .thenCompose(feederId -> call.apply(feederId).exceptionallyCompose(failure -> {
+                    CompletableFuture<T> failed = CompletableFuture.failedFuture(failure);
+                    Throwable cause = Futures.unwrap(failure);
+                    return isNotFound(cause) || cause instanceof InvalidInputException
+                            ? refreshFeederId(token, deviceId)
+                                    .thenCompose(latestId -> latestId.equals(feederId) ? failed : call.apply(latestId))
+                            : failed;
+                }));
+    }
+
     private static boolean isInconclusive(Throwable failure) {
-        return failure instanceof MarketMovedException
-                || (failure instanceof ClientException exception
-                        && exception.getKind() == ClientException.Kind.NOT_FOUND);
+        return failure instanceof MarketMovedException || isNotFound(failure);
+    }
+
+    private static boolean isNotFound(Throwable failure) {
+        return failure instanceof ClientException exception && exception.getKind() == ClientException.Kind.NOT_FOUND;
     }
 
     /** Asks the shard of {@code feederId}, or every shard if the feeder is not known. Fails with {@code NOT_FOUND}. */
     CompletableFuture<LocatedDevice> locate(String token, String deviceId, @Nullable String feederId) {
-        String knownFeederId = feederId != null ? feederId : findCachedFeederId(deviceId);
-        if (knownFeederId != null) {
+        if (feederId == null && findCachedFeederId(deviceId) != null) {
+            return callWithFeederId(token, deviceId, cachedId -> locate(token, deviceId, cachedId));
+        }
+        if (feederId != null) {
             return routing.callMarketShard(
                     token,
-                    knownFeederId,
+                    feederId,
                     shardId -> askShards(token, deviceId, Set.of(shardId), /* allowsStaleRead= */ false));
         }
         return routing.callWithTable(
@@ -161,6 +187,10 @@ final class DeviceLocator {
 
     private synchronized @Nullable String findCachedFeederId(String deviceId) {
         return feederIdsByDeviceId.get(deviceId);
+    }
+
+    private synchronized void evictFeederId(String deviceId) {
+        feederIdsByDeviceId.remove(deviceId);
     }
 
     private synchronized LocatedDevice cacheFeederId(LocatedDevice device) {

@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.gridmarket.core.order.Command;
 import org.jspecify.annotations.Nullable;
 
@@ -72,22 +74,33 @@ final class DeviceSequencer {
     private void start(List<Submission> run) {
         Submission first = run.get(0);
         if (first.numbered()) {
-            sendNumbered(run);
+            sendNumbered(run, /* isRepeat= */ false);
         } else {
             sendWithNextSequence(first, 0);
         }
     }
 
+    /** @param isRepeat whether the cached feeder has not known the device */
     @SuppressWarnings("FutureReturnValueIgnored") // The callback handles the failure.
-    private void sendNumbered(List<Submission> run) {
+    private void sendNumbered(List<Submission> run, boolean isRepeat) {
         String deviceId = run.get(0).command().deviceId();
         AtomicInteger unansweredCount = new AtomicInteger(run.size());
-        locator.findFeederId(streams.getToken(), deviceId).whenComplete((feederId, failure) -> {
-            for (Submission submission : run) {
+        boolean[] isMisrouted = new boolean[run.size()];
+        CompletableFuture<String> lookup = isRepeat
+                ? locator.refreshFeederId(streams.getToken(), deviceId)
+                : locator.findFeederId(streams.getToken(), deviceId);
+        lookup.whenComplete((feederId, failure) -> {
+            for (int index = 0; index < run.size(); index++) {
+                int runIndex = index;
+                Submission submission = run.get(index);
                 Consumer<CommandResult> callback = result -> {
-                    submission.callback().accept(result);
+                    if (failure == null && !isRepeat && result instanceof CommandResult.UnknownDevice) {
+                        isMisrouted[runIndex] = true;
+                    } else {
+                        submission.callback().accept(result);
+                    }
                     if (unansweredCount.decrementAndGet() == 0) {
-                        startNext(deviceId, result);
+                        finishRun(run, isMisrouted, result);
                     }
                 };
                 if (failure != null) {
@@ -100,6 +113,19 @@ final class DeviceSequencer {
                 }
             }
         });
+    }
+
+    /** Repeats the commands whose cached feeder did not know the device together, so that they keep their order. */
+    private void finishRun(List<Submission> run, boolean[] isMisrouted, CommandResult lastResult) {
+        List<Submission> misrouted = IntStream.range(0, run.size())
+                .filter(index -> isMisrouted[index])
+                .mapToObj(run::get)
+                .toList();
+        if (misrouted.isEmpty()) {
+            startNext(run.get(0).command().deviceId(), lastResult);
+        } else {
+            sendNumbered(misrouted, /* isRepeat= */ true);
+        }
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The last stage handles the failure.

@@ -203,13 +203,18 @@ public final class Queries {
 
     /** Returns a device's feeder. The answer may come from the cache, and so does not prove that the token is valid. */
     public CompletableFuture<String> getFeederId(String deviceId) {
+        return callWithFeederId(deviceId, CompletableFuture::completedFuture);
+    }
+
+    /** Runs {@code call} with a device's feeder, and again if it is refused as unknown or invalid and a recovery has outdated the cache. */
+    public <T> CompletableFuture<T> callWithFeederId(String deviceId, Function<String, CompletableFuture<T>> call) {
         try {
             // Lookups travel in shared batches, which one bad id must not fail.
             InputBounds.checkId("device id", deviceId);
         } catch (InvalidInputException exception) {
             return CompletableFuture.failedFuture(exception);
         }
-        return locator.findFeederId(token, deviceId);
+        return locator.callWithFeederId(token, deviceId, call);
     }
 
     public CompletableFuture<DeviceDetail> getDevice(String deviceId) {
@@ -233,7 +238,7 @@ public final class Queries {
 
     /** Sums, by order, a device's schedule changes that start in {@code [fromMillis, toMillis)}. */
     public CompletableFuture<DeviceStatement> getStatement(String deviceId, long fromMillis, long toMillis) {
-        return getFeederId(deviceId).thenCompose(feederId -> readStatement(deviceId, feederId, fromMillis, toMillis));
+        return callWithFeederId(deviceId, feederId -> readStatement(deviceId, feederId, fromMillis, toMillis));
     }
 
     /** Returns the statements of a home's devices by id, with those that the token owned before a transfer, or none if the home is unknown. */
@@ -384,7 +389,7 @@ public final class Queries {
 
     private <Q, R> CompletableFuture<R> callDevice(
             String deviceId, MethodDescriptor<Q, R> method, IntFunction<Q> requestFactory) {
-        return getFeederId(deviceId).thenCompose(feederId -> callMarketShard(feederId, method, requestFactory));
+        return callWithFeederId(deviceId, feederId -> callMarketShard(feederId, method, requestFactory));
     }
 
     <Q, R> CompletableFuture<R> callMarketShard(

@@ -63,9 +63,6 @@ final class EnrolmentRoutes {
 
     private static CompletableFuture<Void> applyToDevice(
             GridClient client, String deviceId, Function<String, Operation> operationOfFeeder) {
-        return client.getQueries()
-                .getFeederId(deviceId)
-                .thenApply(operationOfFeeder)
-                .thenCompose(client.getOperations()::apply);
+        return client.getQueries().callWithFeederId(deviceId, operationOfFeeder.andThen(client.getOperations()::apply));
     }
 }
