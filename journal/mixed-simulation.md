@@ -159,6 +159,10 @@ Later failures were all traced. The third column has the features that were adde
 | `FEEDER_CURTAILMENT_ORDER` | 13,001,861 | The same four | [Fixed](bugs/bug-gold-made-room-beside-silver.md) |
 | `CURTAILMENT_SCOPE` | 13,300,817 | | The check was wrong. An order booked the limit's slot before its feeder had heard of the limit |
 | `PROGRESS` | 11,801,587 | `MINIMUM_POWERS,SELLS,DERATINGS,SWITCHES` | [Fixed](bugs/bug-gold-minimum-lost-its-offset.md). That fix had caused it |
+| `FLOW_WITHIN_LIMITS` | 14,201,849 | | [Fixed](bugs/bug-switch-hid-a-pledge.md) |
+| `SWITCH` | 43,000,530 | `TRANCHES,LIMIT_PRICES,SELLS,MOVES` | [Fixed](bugs/bug-outage-curtailed-a-switched-feeder-by-one-watt.md) |
+| `CAUSE` | 14,102,118, 43,001,379, 43,002,655 | Those four, for the last two | [Fixed](bugs/bug-cause-named-an-unchanged-forecast.md) |
+| `MEASUREMENT` | 14,000,865 | | The check was wrong. The input of a stale measurement closed the slot whose revised forecast had caused the reduction |
 | `LEVEL_ORDER` | 13,202,055 | | [Fixed](bugs/bug-gold-left-no-room-for-gold.md) |
 
 Seeds 8,605,898 and 8,501,524, and the ten untraced seeds of order, progress and termination on `4b49c89b`, pass on `5d8eab6e`. Later rules change their inputs' effects, so that proves no fix.

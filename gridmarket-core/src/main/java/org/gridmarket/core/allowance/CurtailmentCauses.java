@@ -40,7 +40,7 @@ public final class CurtailmentCauses {
         int[] oldWatts = new int[rowCount];
         Arrays.setAll(
                 oldWatts,
-                row -> allocator.getPosition(row) <= capacity.getWatts(row)
+                row -> Math.min(allocator.getPosition(row), allocator.getExposure(row)) <= capacity.getWatts(row)
                                 && allocator.computePartSlotExcessWatts(row) <= 0
                         ? capacity.getWatts(row)
                         : HAS_EXCESS);

@@ -1,9 +1,11 @@
 package org.gridmarket.core.allowance;
 
 import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
 import org.gridmarket.core.migration.DiscardedTurns;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.state.Codec;
+import org.gridmarket.core.time.Horizon;
 
 /**
  * The immutable base-load forecast of a node or a subtree. Its range spans the possible values, as in a gap. Base load in
@@ -66,8 +68,13 @@ public final class Forecast {
         return range.covers(widenedRange) ? this : new Forecast(publishedRange, widenedRange, meteredRange);
     }
 
-    public boolean hasPublishedValuesOf(Forecast other) {
-        return publishedRange.covers(other.publishedRange) && other.publishedRange.covers(publishedRange);
+    /** Compares the rows of {@code horizon} only, because a forecast drops its past half hours. */
+    public boolean hasPublishedValuesOf(Forecast other, Horizon horizon) {
+        return IntStream.range(0, horizon.getRowCount()).allMatch(row -> {
+            long millis = horizon.getStartMillis(Horizon.toSlot(row));
+            Direction direction = Horizon.toDirection(row);
+            return getPublishedWatts(millis, direction) == other.getPublishedWatts(millis, direction);
+        });
     }
 
     public boolean covers(Forecast other) {

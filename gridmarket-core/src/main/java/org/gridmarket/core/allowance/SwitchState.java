@@ -169,6 +169,13 @@ public final class SwitchState {
         return repaidWatts;
     }
 
+    /** Returns whether a child may have to repay allowance in {@code row}, given whether the allowances exceed this market's capacity. */
+    public boolean mayAwaitRepayment(int row, boolean hasExcess) {
+        return reservations.stream()
+                .anyMatch(reservation ->
+                        !reservation.isDetached && (hasExcess || getFlexibleWatts(reservation.flow, row) > 0));
+    }
+
     public void removeReservation(String feederId) {
         reservations = reservations.stream()
                 .filter(reservation -> !reservation.feederId.equals(feederId))

@@ -586,13 +586,23 @@ public final class Clearing implements Allocator {
         }
         if (relief.hasOpenRound(row)) {
             pledges.selectRow(row);
-        } else if (!relief.hasOpenRound(Horizon.toOppositeRow(row)) && !schedule.needsClearing(row)) {
+        } else if (!relief.hasOpenRound(Horizon.toOppositeRow(row))
+                && !schedule.needsClearing(row)
+                && !mayAwaitRepayment(row)) {
             pledges.updateSelection(row, allowanceState.getBudget(Horizon.toOppositeRow(row)));
         }
         // No row's input shows when a market that a grant depends on is cut off.
         if (!schedule.needsClearing(row) && escrow.signalStalledGrants(row)) {
             invalidate(row);
         }
+    }
+
+    /** A transferred feeder's allowance can hide a child's pledge, which its repayment restores. A gross row would return that at once. */
+    private boolean mayAwaitRepayment(int row) {
+        Capacity capacity = allowanceState.getCapacity();
+        return capacity.getSwitches().hasReservations()
+                && pledges.canNet(row)
+                && capacity.getSwitches().mayAwaitRepayment(row, escrow.sumAllowances(row) > capacity.getWatts(row));
     }
 
     @Override

@@ -656,7 +656,7 @@ final class Market {
         if (clearing.collectForecasts()) {
             // Without a new forecast, a descendant's outage has removed base load.
             boolean isRevised =
-                    !allowanceState.getCapacity().getChildrenForecast().hasPublishedValuesOf(oldForecast);
+                    !allowanceState.getCapacity().getChildrenForecast().hasPublishedValuesOf(oldForecast, horizon);
             applyForecastChange(isRevised ? CauseKind.BASE_LOAD_BELOW : CauseKind.LOST_OFFSET);
         }
     }

@@ -136,9 +136,11 @@ final class SwitchReservations {
     /** Returns the flow that each feeder may keep in {@code row}. */
     private long[] planTargets(int row) {
         long[] upperBounds = listCurtailedFlows(row, 0);
-        // The capacity lacks the reserved flow of the feeders.
-        long limitWatts = capacity.getWatts(row)
-                + Arrays.stream(upperBounds, 0, feeders.size()).sum();
+        // The capacity lacks the reserved flow of the feeders, except in an outage, which caps it.
+        long limitWatts = capacity.isOutage(row)
+                ? Integer.MIN_VALUE
+                : capacity.getWatts(row)
+                        + Arrays.stream(upperBounds, 0, feeders.size()).sum();
         long[] targets = upperBounds;
         for (int cutLevelCount = 1;
                 cutLevelCount <= Summary.SERVICE_LEVEL_COUNT && Apportionment.sum(targets) > limitWatts;

@@ -34,6 +34,7 @@ record MeasurementInjector(
         findings.trace(() -> "MEASUREMENT of %s, %d ms old: %d W".formatted(node, ageMillis, watts));
         MeasuredFlow old = node.measurement == null ? new MeasuredFlow(0, 0, 0, 0, true) : node.measurement;
         node.isMetered = true;
+        int oldSlot = Slots.toSlot(grid.getQueries(node.id).getMarketMillis());
 
         grid.apply(new Operation.ReportMeasurement(node.id, timeMillis, watts));
 
@@ -47,7 +48,8 @@ record MeasurementInjector(
                 Check.MEASUREMENT,
                 stored.timeMillis() == Math.max(timeMillis, old.timeMillis())
                         && stored.watts() == (isOutdated ? old.watts() : watts)
-                        && (keepsReductions || !isIgnored),
+                        // The same input may close a slot, whose revised forecast ends with it.
+                        && (keepsReductions || !isIgnored || Slots.toSlot(shardMillis) > oldSlot),
                 () -> node + " had " + old + ", and has " + stored);
         node.measuredLoad = isIgnored ? node.measuredLoad : boundLoad(node, watts, shardMillis);
         // No switch is open on an idle network. With constant forecasts, every market knows them now too.

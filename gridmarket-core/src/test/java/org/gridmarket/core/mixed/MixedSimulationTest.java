@@ -23,6 +23,8 @@ class MixedSimulationTest {
 
     private static final Set<Feature> MEASURED_FEATURES =
             Set.of(Feature.SELLS, Feature.PART_SLOTS, Feature.DERATINGS, Feature.MEASUREMENTS);
+    private static final Set<Feature> MOVED_FEATURES =
+            Set.of(Feature.TRANCHES, Feature.LIMIT_PRICES, Feature.SELLS, Feature.MOVES);
     private static SeedReport report;
 
     @BeforeAll
@@ -201,6 +203,27 @@ class MixedSimulationTest {
     @Test
     void goldLeavesRoomForAGoldMinimumThatSilverCouldTake() {
         assertAllChecksHold(13_202_055);
+    }
+
+    @Test
+    void rowKeepsNettingWhileATransferredFeederHidesItsPledge() {
+        assertAllChecksHold(14_201_849);
+    }
+
+    @Test
+    void outageOfAnOldAncestorCurtailsATransferredFeederAtOnce() {
+        assertAllChecksHold(MOVED_FEATURES, 43_000_530);
+    }
+
+    @Test
+    void curtailmentNamesNoForecastThatHasNotChanged() {
+        assertAllChecksHold(14_102_118);
+        assertAllChecksHold(MOVED_FEATURES, 43_001_379, 43_002_655);
+    }
+
+    @Test
+    void checksAllowAStaleMeasurementThatClosesASlot() {
+        assertAllChecksHold(14_000_865);
     }
 
     @Test
