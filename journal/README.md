@@ -109,6 +109,7 @@ the [manual](../README.md#documentation) describes the present product. [bugs/](
 | [sites](sites.md) | Which hosts form a cell? | One from each of the three largest remaining sites | Yes |
 | [node-process](node-process.md) | Who creates a replica, and which collector runs? | Creation formats replicas offline. The serial collector | Yes |
 | [node-memory](node-memory.md) | What holds memory outside the markets? | Mostly the collector's filler. The heap starts at 2 GiB | Partly: it now starts at 2,600 MiB |
+| [heap-growth](heap-growth.md) | What grows over 14 market days of churn and faults? | The tables are flat. Caches, and the records of removed devices, grow | Yes |
 | [node-start](node-start.md) | Can a start be faster? | Little: no class archive, and the heap is still touched | Yes |
 
 ## Clients and the order path
@@ -192,5 +193,5 @@ These record no decision of their own.
 | [stall-comparison](stall-comparison.md) | Two builds on a saturated machine |
 | [allocation-comparison](allocation-comparison.md) | The policy beside first come, a lottery and fixed allowances |
 | [narrowed-promises](narrowed-promises.md) | Where the manual promised less than the requirements |
-| [leads](leads.md), [independent-tests-of-0.3.0](independent-tests-of-0.3.0.md) | What independent tests tried and found |
+| [leads](leads.md), [independent-tests-of-0.3.0](independent-tests-of-0.3.0.md), [independent-tests-of-0.4.0](independent-tests-of-0.4.0.md) | What independent tests tried and found |
 | [review-of-changed-checks](review-of-changed-checks.md), [review-of-checks-changed-in-0.4.0](review-of-checks-changed-in-0.4.0.md), [review-of-later-checks](review-of-later-checks.md), [review-of-operator-checks](review-of-operator-checks.md), [review-of-peak-checks](review-of-peak-checks.md) | Second readings of changed tests and checks, oldest first |
