@@ -17,7 +17,7 @@ import org.gridmarket.core.simulation.RandomChoices;
 record MeasurementInjector(
         RandomChoices random, TestGrid grid, CheckedGrid checkedGrid, GridLedger ledger, Findings findings) {
     /** For this long, a measurement may show the forecast and the fills of the previous slot. */
-    private static final long SLOT_OVERLAP_MILLIS = 2 * MeasuredFlow.MAX_AGE_MILLIS + 1000;
+    static final long SLOT_OVERLAP_MILLIS = 2 * MeasuredFlow.MAX_AGE_MILLIS + 1000;
 
     /** @param mayReviseForecast whether a new forecast of the running slot may follow, at or below the metered node */
     void reportMeasurement(boolean mayReviseForecast) {

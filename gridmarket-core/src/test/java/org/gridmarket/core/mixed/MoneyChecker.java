@@ -41,7 +41,7 @@ final class MoneyChecker {
             accounts.totalsByHomeId.merge(order.device.homeId(), total, SlotAccounts.Total::plus);
             if (change.isRebate()) {
                 checkRebate(change, order, slot);
-                if (mayHavePreviousCurve(accounts)) {
+                if (mayHavePreviousCurve(accounts) && accounts.earlierOrders.contains(order)) {
                     accounts.moveRebateToPreviousPeriod(change.amount());
                 }
                 continue;
@@ -52,6 +52,7 @@ final class MoneyChecker {
 
             mayAddMargin[slot] |= change.kind() != FillKind.FILL || ledger.hasOppositeHomeFill(order, slot);
             if (change.kind() == FillKind.FILL) {
+                accounts.filledOrders.add(order);
                 if (shardCount > 1 && maxPremium > 0 && mayBeReliefSale(event, change, order)) {
                     accounts.reliefSaleWh += Math.abs(change.energyWh());
                 }

@@ -120,6 +120,9 @@ final class NodeLedger {
 
     boolean wasInSwitch;
 
+    /** The latest switch of this feeder, or null. */
+    Switch lastSwitch;
+
     /** The switches that have had the node on only one of their paths. */
     final List<Switch> switches = new ArrayList<>();
 
@@ -143,7 +146,8 @@ final class NodeLedger {
 
     /** Moves this feeder, and its fills from {@code fromMillis} on. */
     void switchParent(NodeLedger parent, long fromMillis) {
-        path.forEach(NodeLedger::recordOutageWatts);
+        path.forEach(
+                node -> node.recordOutageWatts(Slots.toSlot(fromMillis + MeasurementInjector.SLOT_OVERLAP_MILLIS)));
         addToAncestors(-1, fromMillis);
         path.get(1).children.remove(this);
         path.subList(1, path.size()).clear();
@@ -315,7 +319,9 @@ final class NodeLedger {
 
     /** Returns the base flow of the feeders below an outage that a switch may have connected to another parent. */
     private long sumSwitchedOutageWatts(int slot, Direction direction, boolean isBelowOutage) {
-        return isFeeder() && wasInSwitch && isBelowOutage
+        return lastSwitch != null
+                        && isBelowOutage
+                        && toSlotMillis(slot) - MeasurementInjector.SLOT_OVERLAP_MILLIS < lastSwitch.endMillis
                 ? Math.max(0, direction.getSign() * sumBaseWatts(slot))
                 : children.stream()
                         .mapToLong(child ->
@@ -323,10 +329,13 @@ final class NodeLedger {
                         .sum();
     }
 
-    private void recordOutageWatts() {
+    /** A meter's window in a slot after {@code lastSlot} has no instant from before the switch. */
+    private void recordOutageWatts(int lastSlot) {
         Arrays.setAll(
                 formerOutageWatts,
-                row -> computeOutageWatts(Horizon.toSlot(row), Horizon.toSlot(row), Horizon.toDirection(row)));
+                row -> Horizon.toSlot(row) > lastSlot
+                        ? 0
+                        : computeOutageWatts(Horizon.toSlot(row), Horizon.toSlot(row), Horizon.toDirection(row)));
     }
 
     long computeLowestCapacityWatts(int slot, Direction direction) {

@@ -59,7 +59,7 @@ final class OrderingChecker {
             emptiedOrders.add(order);
         } else if (curtailedHoldings.isEmpty()
                 && event.type() == EventType.FILLED
-                && order.feeder.path.contains(limitNode)) {
+                && order.feeder.path.indexOf(limitNode) > 0) {
             lateOrders.add(order);
         }
         for (RecordedEvent.Change change : event.changes()) {
@@ -144,14 +144,14 @@ final class OrderingChecker {
                         Check.CURTAILMENT_SCOPE,
                         curtailedSlot == slot && (curtailableOrders.contains(order) || lateOrders.contains(order)),
                         () -> order + " was curtailed outside the limit");
-                // No cut of a lower level can save a minimum power above a capacity.
-                if (order.feeder.path.stream()
-                        .anyMatch(node -> order.getMinWatts()
-                                > Math.max(0, node.computeLowestCapacityWatts(slot, order.getDirection())))) {
-                    continue;
-                }
+                // A minimum power above an ancestor's capacity goes whole, which can end the cut of a lower level's
+                // pledge.
+                boolean exceedsCapacity = !limitNode.isFeeder()
+                        && order.getMinWatts()
+                                > Math.max(0, limitNode.computeLowestCapacityWatts(slot, order.getDirection()));
                 for (OrderLedger other : curtailableOrders) {
-                    if (other.terms.serviceLevel().compareTo(order.terms.serviceLevel()) > 0) {
+                    if (other.terms.serviceLevel().compareTo(order.terms.serviceLevel()) > 0
+                            && !(exceedsCapacity && curtailedHoldings.contains(new Holding(other, slot)))) {
                         findings.require(
                                 Check.CURTAILMENT_ORDER,
                                 emptiedOrders.contains(other),

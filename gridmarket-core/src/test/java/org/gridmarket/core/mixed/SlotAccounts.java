@@ -2,9 +2,11 @@ package org.gridmarket.core.mixed;
 
 import java.math.BigInteger;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.order.FillKind;
@@ -25,6 +27,11 @@ final class SlotAccounts {
 
     final IntSummaryStatistics publishedPrices = new IntSummaryStatistics();
     final Map<String, Total> totalsByHomeId = new HashMap<>();
+    final Set<OrderLedger> filledOrders = new HashSet<>();
+
+    /** The {@link #filledOrders} at the start of the period. */
+    final Set<OrderLedger> earlierOrders = new HashSet<>();
+
     Total total = new Total(0, 0);
     Money settlement = Money.ZERO;
 
@@ -57,7 +64,7 @@ final class SlotAccounts {
     /** The part of that energy that may have been unbought during a recovery. */
     long excusedSaleWh;
 
-    /** The most of that energy in any phase. A recovery of the round's own market leaves it unreversed. */
+    /** The maximum of that energy since the last exact period began. A recovery of the round's own market leaves it unreversed. */
     long lostSaleWh;
 
     /** The real time of the last publication. */
@@ -79,6 +86,8 @@ final class SlotAccounts {
         periodStartSettlement = settlement;
         periodCount++;
         hasNewPeriod = true;
+        lostSaleWh = exact ? 0 : lostSaleWh;
+        earlierOrders.addAll(filledOrders);
         isPeriodExact = exact;
         areAllPeriodsExact &= exact;
         tranches.forEach(tranche -> publishedPrices.accept(tranche.price()));

@@ -65,6 +65,7 @@ final class SwitchInjector {
         Stream.concat(feeder.path.stream(), newParent.path.stream())
                 .forEach(other -> other.wasInSwitch = other.isInSwitch = true);
         openSwitch = new NodeLedger.Switch(feeder);
+        feeder.lastSwitch = openSwitch;
         ledger.nodes.stream()
                 .filter(other -> other != feeder && feeder.path.contains(other) != newParent.path.contains(other))
                 .forEach(other -> other.switches.add(openSwitch));

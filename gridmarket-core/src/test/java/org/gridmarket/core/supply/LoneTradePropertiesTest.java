@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.gridmarket.core.config.Parameter;
@@ -105,12 +106,23 @@ class LoneTradePropertiesTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void commandCostsTheSameOnAnyNumberOfShards(long seed) {
+        assertEqualCosts(seed, SupplyModel::createRandom);
+    }
+
+    static LongStream listNarrowSeeds() {
+        return listSeeds().filter(seed -> seed % 5 == 4);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listNarrowSeeds")
+    void commandCostsTheSameAcrossNarrowTranches(long seed) {
+        assertEqualCosts(seed, SupplyModel::createNarrow);
+    }
+
+    private void assertEqualCosts(long seed, BiFunction<Random, Long, SupplyModel> createSupply) {
         Random random = new Random(seed);
         for (int slot = 0; slot < SLOT_COUNT; slot++) {
-            supplies.add(
-                    seed % 5 == 4
-                            ? SupplyModel.createNarrow(random, BASE_WATTS)
-                            : SupplyModel.createRandom(random, BASE_WATTS));
+            supplies.add(createSupply.apply(random, BASE_WATTS));
         }
         int[] feederWatts =
                 random.ints(random.nextInt(2, 8), 200_000, 2_000_000).toArray();
