@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.gateway.http.Failures;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +50,14 @@ class BatchQueueTest {
         submitLargeBatches("a", "a", "a", "a", "b");
 
         await().until(() -> startedBatches.size() == 5);
+    }
+
+    @Test
+    @ExpectedFailure("the queue does not know which shards a batch is for")
+    void batchDoesNotWaitForTheTurnTimeoutOfASilentShard() {
+        submitLargeBatches("silent-a", "silent-b", "c");
+
+        assertThat(startedBatches).extracting(StartedBatch::tokenName).contains("c");
     }
 
     @Test

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.gridmarket.core.InputBounds;
 import org.gridmarket.core.market.ShardQueries;
 import org.gridmarket.core.network.Device;
@@ -47,16 +49,23 @@ final class OrderScan {
     /** For one response to each of the waiting calls, so that the last does not time out however many there are. */
     private static final int MAX_QUEUE_COST = 1_000_000;
 
+    /** The same bound in time, because each slice waits for an entry, which can take a second. A gateway's call has 10 s. */
+    private static final long MAX_QUEUE_NANOS = TimeUnit.SECONDS.toNanos(4);
+
     private final Caller caller;
     private final DeviceScope scope;
     private final List<String> idPrefixes;
     private final OrderScanState.Builder state;
     private final ScanOrdersResponse.Builder response = ScanOrdersResponse.newBuilder();
     private final int maxResponseCost;
+    private final LongSupplier nanoClock;
+    private final long deadlineNanos;
     private long responseCost;
 
     /** @param scanCount the calls in progress on this node, with this one */
-    OrderScan(Caller caller, ScanOrdersRequest request, int scanCount) {
+    OrderScan(Caller caller, ScanOrdersRequest request, int scanCount, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+        deadlineNanos = nanoClock.getAsLong() + MAX_QUEUE_NANOS / scanCount;
         maxResponseCost = Math.min(MAX_RESPONSE_COST, MAX_QUEUE_COST / scanCount);
         InputBounds.checkRange(
                 "device_index", Integer.toUnsignedLong(request.getState().getDeviceIndex()), 0, Integer.MAX_VALUE);
@@ -93,7 +102,9 @@ final class OrderScan {
                         .setMoveStamp(progress.getMoveId() + " " + progress.getPhaseValue());
             }
         }
-        return response.hasCompletion() || responseCost >= maxResponseCost;
+        return response.hasCompletion()
+                || responseCost >= maxResponseCost
+                || nanoClock.getAsLong() - deadlineNanos >= 0;
     }
 
     ScanOrdersResponse createResponse() {

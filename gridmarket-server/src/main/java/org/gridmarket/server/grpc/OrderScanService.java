@@ -16,7 +16,7 @@ final class OrderScanService extends OrderScanServiceGrpc.OrderScanServiceImplBa
     @Override
     public void scanOrders(ScanOrdersRequest request, StreamObserver<ScanOrdersResponse> observer) {
         runner.runLinearizable(request.getShardId(), observer, (caller, leader) -> {
-            OrderScan scan = new OrderScan(caller, request, runner.countQueries());
+            OrderScan scan = new OrderScan(caller, request, runner.countQueries(), System::nanoTime);
             boolean isFinished = false;
             while (!isFinished) {
                 isFinished = leader.getState().query(scan::readSlice);

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Device;
 import org.gridmarket.core.network.DeviceKind;
@@ -24,6 +27,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** One thread serves all scans in turn, so concurrent exports time out if each costs as much as the shard has devices. */
 class OrderScanCostTest {
+    private static final Duration SLOW_ENTRY_DURATION = Duration.ofMillis(1200);
+    private static final Duration GATEWAY_TIMEOUT = Duration.ofSeconds(10);
+
     @Test
     void scanOfATokenWithOneDeviceTakesOneSlice(@TempDir Path directory) throws IOException {
         try (UnreplicatedShard shard = new UnreplicatedShard(directory, ShardObserver.NONE)) {
@@ -47,6 +53,27 @@ class OrderScanCostTest {
         }
     }
 
+    @Test
+    void fewScansBetweenSlowEntriesRespondBeforeTheTimeout(@TempDir Path directory) throws IOException {
+        assertThat(computeQueueDuration(directory, 4)).isLessThan(GATEWAY_TIMEOUT);
+    }
+
+    @Test
+    @ExpectedFailure("each scan waits for an entry of its own")
+    void manyScansBetweenSlowEntriesRespondBeforeTheTimeout(@TempDir Path directory) throws IOException {
+        assertThat(computeQueueDuration(directory, 16)).isLessThan(GATEWAY_TIMEOUT);
+    }
+
+    /** Returns the time for one response to each of {@code scanCount} scans, if each slice follows a slow entry. */
+    private static Duration computeQueueDuration(Path directory, int scanCount) throws IOException {
+        try (UnreplicatedShard shard = new UnreplicatedShard(directory, ShardObserver.NONE)) {
+            addFeederWithOtherDevices(shard);
+            Caller operator = new Caller("operator", Role.OPERATOR, List.of());
+            return SLOW_ENTRY_DURATION.multipliedBy(
+                    (long) scanCount * countSlices(shard, operator, scanCount, SLOW_ENTRY_DURATION));
+        }
+    }
+
     private static void addFeederWithOtherDevices(UnreplicatedShard shard) {
         applyOperation(
                 shard,
@@ -62,11 +89,17 @@ class OrderScanCostTest {
     }
 
     private static int countSlices(UnreplicatedShard shard, Caller caller, int scanCount) {
-        OrderScan scan = new OrderScan(caller, ScanOrdersRequest.getDefaultInstance(), scanCount);
-        int sliceCount = 1;
-        while (!shard.getState().query(scan::readSlice)) {
+        return countSlices(shard, caller, scanCount, Duration.ZERO);
+    }
+
+    private static int countSlices(UnreplicatedShard shard, Caller caller, int scanCount, Duration entryDuration) {
+        AtomicLong nowNanos = new AtomicLong();
+        OrderScan scan = new OrderScan(caller, ScanOrdersRequest.getDefaultInstance(), scanCount, nowNanos::get);
+        int sliceCount = 0;
+        do {
+            nowNanos.addAndGet(entryDuration.toNanos());
             sliceCount++;
-        }
+        } while (!shard.getState().query(scan::readSlice));
         return sliceCount;
     }
 
