@@ -163,6 +163,8 @@ Later failures were all traced. The third column has the features that were adde
 | `SWITCH` | 43,000,530 | `TRANCHES,LIMIT_PRICES,SELLS,MOVES` | [Fixed](bugs/bug-outage-curtailed-a-switched-feeder-by-one-watt.md) |
 | `CAUSE` | 14,102,118, 43,001,379, 43,002,655 | Those four, for the last two | [Fixed](bugs/bug-cause-named-an-unchanged-forecast.md) |
 | `MEASUREMENT` | 14,000,865 | | The check was wrong. The input of a stale measurement closed the slot whose revised forecast had caused the reduction |
+| `FIRM_FILLS` | 14,503,126 | | [Fixed](bugs/bug-device-change-added-disjoint-fills.md) |
+| `REDUCTION` | 51,000,281 | `MEASUREMENTS,SWITCHES,DERATINGS,SELLS,MINIMUM_POWERS` | [Fixed](bugs/bug-switch-erased-an-earlier-reduction.md) |
 | `LEVEL_ORDER` | 13,202,055 | | [Fixed](bugs/bug-gold-left-no-room-for-gold.md) |
 
 Seeds 8,605,898 and 8,501,524, and the ten untraced seeds of order, progress and termination on `4b49c89b`, pass on `5d8eab6e`. Later rules change their inputs' effects, so that proves no fix.

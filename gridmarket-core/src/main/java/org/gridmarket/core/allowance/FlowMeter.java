@@ -191,7 +191,7 @@ public final class FlowMeter {
         return explainedWatts > 0 && wasFreshAt(nowMillis) && state.setDeviation(Math.min(state.deviationWatts, watts));
     }
 
-    /** Must precede the transfer of a feeder to this node, which cannot explain an earlier measurement. */
+    /** Must precede the transfer of a feeder to or from this node, which cannot explain an earlier measurement. */
     public void keepMeasuredRise() {
         for (DirectionState state : states) {
             state.previousDeviationWatts = state.deviationWatts;

@@ -1,6 +1,9 @@
 package org.gridmarket.core.book;
 
 import java.util.BitSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.order.OrderTable;
 import org.gridmarket.core.order.Schedule;
@@ -54,16 +57,35 @@ final class RatingChanges {
                 && orders.isBelowMinimum(order, schedule.givesRelief(fill) ? schedule.getWatts(fill) : watts)) {
             return schedule.getWatts(fill);
         }
+        NavigableMap<Long, Long> stepsBySecond = new TreeMap<>();
+        addSteps(stepsBySecond, schedule, startSecond, endSecond);
         for (int other = orders.getFirstSibling(order);
                 other != OrderTable.NONE;
                 other = orders.getNextSibling(other)) {
             if (orders.getArrivalStamp(other) - orders.getArrivalStamp(order) < 0) {
                 orders.loadSchedule(other, book.scratch.otherSchedule);
-                watts += book.scratch.otherSchedule.getPeakWatts(startSecond, endSecond);
+                addSteps(stepsBySecond, book.scratch.otherSchedule, startSecond, endSecond);
             }
         }
         long ratingWatts = book.devices.getRatingWatts(orders.getDevice(order), orders.getDirection(order));
-        return Math.min(schedule.getWatts(fill), watts - ratingWatts);
+        long totalWatts = 0;
+        long peakWatts = 0;
+        for (long stepWatts : stepsBySecond.values()) {
+            totalWatts += stepWatts;
+            peakWatts = Math.max(peakWatts, totalWatts);
+        }
+        return Math.min(schedule.getWatts(fill), peakWatts - ratingWatts);
+    }
+
+    /** Adds the changes of the power of {@code schedule} in {@code [startSecond, endSecond)}. */
+    private static void addSteps(Map<Long, Long> stepsBySecond, Schedule schedule, long startSecond, long endSecond) {
+        for (int fill = 0; fill < schedule.size(); fill++) {
+            if (schedule.getStart(fill) < endSecond && schedule.getEnd(fill) > startSecond) {
+                stepsBySecond.merge(
+                        Math.max(startSecond, schedule.getStart(fill)), (long) schedule.getWatts(fill), Long::sum);
+                stepsBySecond.merge(schedule.getEnd(fill), (long) -schedule.getWatts(fill), Long::sum);
+            }
+        }
     }
 
     void readOrWriteFields(Codec codec) {

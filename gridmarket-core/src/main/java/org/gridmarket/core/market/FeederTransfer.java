@@ -138,10 +138,10 @@ final class FeederTransfer {
         source.stream()
                 .skip(1)
                 .forEach(ancestor -> ancestor.getAllowanceState().joinHold(allowanceState.getUnconfirmedEpoch()));
-        for (Market ancestor : destination.subList(1, destination.size())) {
-            recordCause(ancestor);
-            ancestor.getAllowanceState().getCapacity().getMeter().keepMeasuredRise();
-        }
+        destination.stream().skip(1).forEach(FeederTransfer::recordCause);
+        Stream.concat(source.stream().skip(1), destination.stream().skip(1))
+                .forEach(ancestor ->
+                        ancestor.getAllowanceState().getCapacity().getMeter().keepMeasuredRise());
         getTransfer(getLast(destination)).takeChild(getTransfer(getLast(source)), feederId);
         feeder.setAncestorIds(destinationIds);
         markets.updateLinks(feeder);

@@ -227,6 +227,23 @@ class MixedSimulationTest {
     }
 
     @Test
+    void deviceChangeAddsOnlyFillsThatOverlap() {
+        assertAllChecksHold(14_503_126);
+    }
+
+    @Test
+    void switchExplainsNoEarlierMeasurementOfItsOldPath() {
+        assertAllChecksHold(
+                Set.of(
+                        Feature.MEASUREMENTS,
+                        Feature.SWITCHES,
+                        Feature.DERATINGS,
+                        Feature.SELLS,
+                        Feature.MINIMUM_POWERS),
+                51_000_281);
+    }
+
+    @Test
     void briefStallCostsNoGold() {
         for (long seed : new long[] {11_100_166, 11_101_107, 11_101_838}) {
             assertThat(new MixedSimulation(
