@@ -12,6 +12,7 @@ import static org.gridmarket.core.supply.GridAccounts.sumSettlement;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
@@ -101,6 +102,18 @@ class TradeValueTest {
             }
             grid.runTicks(1);
         }
+
+        assertThat(grid.sumEnergyWh("c")).isZero();
+    }
+
+    @Test
+    @ExpectedFailure("a shard prices on a new curve before a round has shown the load of the others")
+    void republishedTrancheThatAnUnreportedBuyHasUsedIsNotSold() {
+        buildTree(4);
+        grid.place("c", buy(1000).withLimitPrice(LOW_PRICE));
+        grid.place("a", buy(5000));
+        publishSupply(8000);
+        grid.runPriceRounds();
 
         assertThat(grid.sumEnergyWh("c")).isZero();
     }

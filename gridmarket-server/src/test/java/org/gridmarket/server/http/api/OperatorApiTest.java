@@ -323,7 +323,10 @@ class OperatorApiTest {
         assertThat(receipt.get("staleCount").asInt()).isEqualTo(1);
         assertThat(api.get(market).at("/measurement/importReductionKw").asInt()).isEqualTo(118);
         assertThat(api.get(market).at("/slots/1/importFlow/capacityKw").asInt()).isEqualTo(-18);
-        await().until(() -> listMarketIds("measured_overload").contains(feederId));
+        await().until(() -> otherNode
+                .get("/v1/markets?state=measured_overload")
+                .findValuesAsText("marketId")
+                .contains(feederId));
         assertThat(api.get("/v1/changes?marketId=" + feederId).get("changes")).hasSize(changeCount);
     }
 
