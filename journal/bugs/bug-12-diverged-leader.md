@@ -52,3 +52,10 @@ So no fix is free of latency. What holds instead:
 - The log keeps every acknowledged command, and a repeat then gets the correct decision.
 
 `DivergedLeaderTest.divergedLeaderGivesNoAnswerThatItsLogContradicts` is an expected failure. It passes without its fault.
+
+### Second reader's verdict: not a proof that no fix exists
+
+- The two runs are indistinguishable, so the lower bound holds: a right answer needs a second execution before it leaves.
+- That bound is a cost. The table's first row closes the bug: the leader holds each output until a follower has confirmed its running hash. It needs no node beyond the majority that a commit needs. The bug therefore stays listed, as a trade against latency.
+- "Every file has a checksum" was false for [`skipped-inputs`](bug-damaged-skipped-inputs.md), so one damaged disk could cause a divergence. That is fixed, and the reader found no other such file.
+- The correct decision of a repeat can differ from the acknowledged one, and delivered events can change. That breaks two promises, although only after a fault outside their assumptions.

@@ -18,3 +18,16 @@ They still count the revived fills that the cancel cannot release, such as those
 | **Count them** | If they are curtailed, the totals fall, with an event, as after any derating |
 
 The decision must state the most that the order can still cost, which is the third answer. It lists no fill, so it tells no device to follow one.
+
+### Second reader's verdict: accepted
+
+While the parent is silent, a run in which it will reserve the fills looks like one in which it will not. The silence has no bound, and each fill that passes its gate is charged, so the cancel must be decided with the same totals in both.
+The table omits three answers, and none is better:
+
+| Answer | What it breaks |
+|---|---|
+| Release them, and curtail the fills that rely on them | If the parent would reserve them, another device loses an acknowledged fill although no limit requires it |
+| Release them, and book them again if they are reserved | A cancelled order fills again, and until then the fills that rely on them can exceed a limit |
+| Count them, and mark the decision as provisional | Nothing, but the totals are the same. A read of the device already says so, since it is unavailable until they are firm |
+
+Counting is thus the only answer whose later correction is an ordinary curtailment, with its event. The proof covers only fills that the cancel cannot release.
