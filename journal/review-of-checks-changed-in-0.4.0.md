@@ -1,11 +1,12 @@
 # Review of the checks that changed in 0.4.0
 
-Two models that wrote none of the changes compared every existing test, checker and page of the manual: the first from `adb5f1cb` to `c8ceac22`, and the second from there to `f672e32c`.
+Two models that wrote none of the changes compared every existing test, checker and page of the manual: the first from `adb5f1cb` to `c8ceac22`, and the second from there to `099542c6`.
 A verdict that names no run comes from reading. Promises and known bugs have the numbers of the round's frozen lists.
 
 ## Looser than their cause, and narrowed
 
 All of these pass. With the first five, 3,500 fresh mixed seeds passed too: 2,000 from 52,000,000 with `TRANCHES,REPUBLICATIONS,SELLS,RELIEF,RECOVERIES`, and 1,500 from 53,000,000 with `MEASUREMENTS,SWITCHES,DERATINGS,PART_SLOTS,MINIMUM_POWERS`.
+An earlier sweep failed `REDUCTION` in seed 51,000,281, also with the former checks: a switch erased its old path's reduction. That is fixed.
 
 | Check | It allowed | Now |
 |---|---|---|
@@ -14,6 +15,7 @@ All of these pass. With the first five, 3,500 fresh mixed seeds passed too: 2,00
 | `REDUCTION` | The base load below an outage in every later slot, once a feeder had been in a switch | Only in the slots that a meter's window shares with the switch |
 | `SOLVENCY`, recovery | The energy of a sale that was open in a recovery, for the rest of the run | Until the next exact period |
 | `SOLVENCY`, rebate | Any rebate within 1 s of a publication to count to the previous period | Only that of an order which had filled the slot before |
+| `MEASUREMENT` | An ignored measurement to change a reduction by any amount, if its input closed a slot | It must equal the one that was stated for the next slot. 2,500 seeds from 54,000,000 with `MEASUREMENTS,DERATINGS,CLOCK_SKEW,SELLS` pass |
 | `LoneTradePropertiesTest` | Six of its 30 seeds got another workload | They run with both |
 | `OperatorApiTest` | A measured overload to show only on the node that was asked first | The other node must list it again |
 | `ProgressChecker`, holdback | Any order or release to wait once a feeder had sold 55%, up to the gate | The holdback of that level at that lead time |

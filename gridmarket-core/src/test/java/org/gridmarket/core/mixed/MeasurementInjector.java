@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.gridmarket.core.allowance.PresentFlows;
 import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.market.MeasuredReduction;
 import org.gridmarket.core.market.Operation;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.MeasuredFlow;
@@ -34,7 +35,7 @@ record MeasurementInjector(
         findings.trace(() -> "MEASUREMENT of %s, %d ms old: %d W".formatted(node, ageMillis, watts));
         MeasuredFlow old = node.measurement == null ? new MeasuredFlow(0, 0, 0, 0, true) : node.measurement;
         node.isMetered = true;
-        int oldSlot = Slots.toSlot(grid.getQueries(node.id).getMarketMillis());
+        MeasuredReduction oldReduction = node.reduction;
 
         grid.apply(new Operation.ReportMeasurement(node.id, timeMillis, watts));
 
@@ -42,14 +43,18 @@ record MeasurementInjector(
         long shardMillis = grid.getQueries(node.id).getMarketMillis();
         boolean isOutdated = timeMillis < old.timeMillis();
         boolean isIgnored = isOutdated || MeasuredFlow.isStale(timeMillis, shardMillis);
-        boolean keepsReductions = stored.importReductionWatts() == old.importReductionWatts()
-                && stored.exportReductionWatts() == old.exportReductionWatts();
+        // The same input may close a slot, whose revised forecast ends with it.
+        boolean isNextSlot =
+                oldReduction != null && Slots.toSlot(shardMillis) > Slots.toSlot(oldReduction.startMillis());
+        boolean keepsReductions = stored.importReductionWatts()
+                        == (isNextSlot ? oldReduction.nextImportWatts() : old.importReductionWatts())
+                && stored.exportReductionWatts()
+                        == (isNextSlot ? oldReduction.nextExportWatts() : old.exportReductionWatts());
         findings.require(
                 Check.MEASUREMENT,
                 stored.timeMillis() == Math.max(timeMillis, old.timeMillis())
                         && stored.watts() == (isOutdated ? old.watts() : watts)
-                        // The same input may close a slot, whose revised forecast ends with it.
-                        && (keepsReductions || !isIgnored || Slots.toSlot(shardMillis) > oldSlot),
+                        && (keepsReductions || !isIgnored),
                 () -> node + " had " + old + ", and has " + stored);
         node.measuredLoad = isIgnored ? node.measuredLoad : boundLoad(node, watts, shardMillis);
         // No switch is open on an idle network. With constant forecasts, every market knows them now too.
