@@ -59,7 +59,7 @@ final class Rebates {
                     isRelease ? 0 : schedule.getStart(fill),
                     isRelease ? 0 : schedule.getEnd(fill),
                     computeDeliveredWh(order),
-                    excess.levelCost());
+                    isRelease ? excess.levelCost() : Math.max(excess.levelCost(), (int) (minAmount / energyWh)));
             RebateClaim claim = claims.addClaim(trade, excess, claimedAmount);
             if (isRelease) {
                 claim.addLostAmount(amount - minAmount);

@@ -21,7 +21,7 @@ public final class RebateClaim {
      * @param direction the direction in which it has moved the load
      * @param fillStartSecond with {@code fillEndSecond}, the interval of the fill that it has raised. Both are 0 for a release
      * @param deliveredWh the energy that had left the order's schedule
-     * @param levelCost the cost of one Wh at the tree's level, below which no rebate takes it
+     * @param levelCost the cost of one Wh at the tree's level, or its home's floor if that is higher. No rebate takes it below that
      */
     public record Trade(
             int device,

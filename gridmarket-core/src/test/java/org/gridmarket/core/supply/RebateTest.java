@@ -1,5 +1,7 @@
 package org.gridmarket.core.supply;
 
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.network.Device;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
@@ -184,6 +186,39 @@ class RebateTest {
         grid.runPriceRounds();
 
         assertThat(sumAmounts(grid, "a")).isEqualTo(2800L * LOW_PRICE);
+    }
+
+    /** The home's first sale sets the floor of its buy, which starts 500 Wh below the edge. That buy sets the floor of the second sale. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void rebateOfABuyAtItsHomesFloorDoesNotLowerThePriceOfALaterSale(boolean isOnOneShard) {
+        int middlePrice = 10_000;
+        if (isOnOneShard) {
+            List.of("left", "sibling", "right").forEach(id -> grid.moveMarket(id, grid.getShard("gsp")));
+        }
+        grid.enrolDevice(new Device("a2", "home-a", "left", DeviceKind.BATTERY, 100_000, 100_000));
+        grid.publishSupply(
+                "gsp",
+                toSlotMillis(0),
+                toSlotMillis(2),
+                new Tranche(LOW_PRICE, 8000),
+                new Tranche(middlePrice, 8000),
+                new Tranche(HIGH_PRICE, 400_000));
+        grid.runTicks(40);
+        grid.place("c", buy(6000).withPower(12_000));
+        grid.runTicks(40);
+        grid.place("a", sell(2500));
+        grid.runTicks(40);
+        grid.place("a2", buy(4000));
+        grid.runTicks(40);
+        long oldAmount = sumAmounts(grid, "a");
+
+        grid.amend("a", sell(3500).withLimitPrice(LOW_PRICE));
+        grid.runTicks(40);
+
+        assertThat(sumAmounts(grid, "a2")).isEqualTo(4000L * middlePrice);
+        assertThat(sumAmounts(grid, "a") - oldAmount).isEqualTo(-1000L * middlePrice);
+        grid.finishAudit();
     }
 
     @Test
