@@ -49,8 +49,8 @@ final class CellStream {
     private long flushNanos;
     private long lastCallId;
 
-    /** Each failure doubles the timeouts, because in an overload every node is slow, and each move adds to the load. */
-    private int failureCount;
+    /** Each timeout doubles the next, because in an overload every node is slow, and each move adds to the load. */
+    private int timeoutCount;
 
     CellStream(Connections connections, String token, List<String> addresses) {
         this.connections = connections;
@@ -89,7 +89,10 @@ final class CellStream {
             }
             if (nowNanos - connection.usedNanos > MAX_IDLE_NANOS) {
                 close();
-            } else if (connection.isCutOff || (!connection.delivering && nowNanos - connection.deadlineNanos > 0)) {
+            } else if (!connection.delivering && nowNanos - connection.deadlineNanos > 0) {
+                failed = connection;
+                timeoutCount = Math.min(MAX_TIMEOUT_DOUBLINGS, timeoutCount + 1);
+            } else if (connection.isCutOff) {
                 failed = connection;
             }
         }
@@ -142,10 +145,10 @@ final class CellStream {
             synchronized (this) {
                 long nowNanos = System.nanoTime();
                 if (source == connection && nowNanos - source.startNanos > STABLE_STREAM_NANOS) {
-                    failureCount = 0;
+                    timeoutCount = 0;
                 }
                 source.delivering = false;
-                source.deadlineNanos = nowNanos + (MAX_SILENCE_NANOS << failureCount);
+                source.deadlineNanos = nowNanos + (MAX_SILENCE_NANOS << timeoutCount);
             }
         }
     }
@@ -186,7 +189,6 @@ final class CellStream {
             calls = List.copyOf(source.callsById.values());
             close();
             Collections.rotate(addresses, -1);
-            failureCount = Math.min(MAX_TIMEOUT_DOUBLINGS, failureCount + 1);
         }
         Status callStatus = status.getCode() == Status.Code.UNAUTHENTICATED ? status : Status.UNAVAILABLE;
         calls.forEach(call -> call.stream.handleClose(call, callStatus));
@@ -200,7 +202,7 @@ final class CellStream {
         final ClientCall<RelayRequest, RelayResponse> grpcCall;
         private final RelayRequest.Builder request = RelayRequest.newBuilder();
         private long requestByteCount;
-        long deadlineNanos = startNanos + (MAX_CONNECT_NANOS << failureCount);
+        long deadlineNanos = startNanos + (MAX_CONNECT_NANOS << timeoutCount);
         long usedNanos = startNanos;
         boolean delivering;
         boolean hasBatch;
