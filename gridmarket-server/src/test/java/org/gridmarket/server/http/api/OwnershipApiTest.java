@@ -110,6 +110,17 @@ class OwnershipApiTest {
     }
 
     @Test
+    void removedDevicesCountBeyondAHundredTimesTheQuota() {
+        ApiCaller owner = createOwner("hoarder", 1);
+        for (int index = 0; index <= 100; index++) {
+            owner.post("/v1/markets/north-1/devices", formatDevice("hoarded-" + index, "hoarded"));
+            owner.call(200, "DELETE", "/v1/devices/hoarded-" + index, "");
+        }
+
+        owner.call(403, "POST", "/v1/markets/north-1/devices", formatDevice("hoarded-101", "hoarded"));
+    }
+
+    @Test
     void statementKeepsTheLinesOfATransferredDevice() {
         ApiCaller seller = createOwner("seller");
         ApiCaller buyer = createOwner("buyer");
@@ -244,8 +255,12 @@ class OwnershipApiTest {
     }
 
     private static ApiCaller createOwner(String aggregatorId) {
-        String body = "{'name': '%s', 'role': 'aggregator', 'aggregatorId': '%s', 'deviceQuota': 9}"
-                .formatted(aggregatorId, aggregatorId);
+        return createOwner(aggregatorId, 9);
+    }
+
+    private static ApiCaller createOwner(String aggregatorId, int deviceQuota) {
+        String body = "{'name': '%s', 'role': 'aggregator', 'aggregatorId': '%s', 'deviceQuota': %d}"
+                .formatted(aggregatorId, aggregatorId, deviceQuota);
         return api.withToken(api.post("/v1/tokens", body).get("token").asText());
     }
 
