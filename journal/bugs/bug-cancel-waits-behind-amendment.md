@@ -31,3 +31,5 @@ The table omits three answers, and none is better:
 | Count them, and mark the decision as provisional | Nothing, but the totals are the same. A read of the device already says so, since it is unavailable until they are firm |
 
 Counting is thus the only answer whose later correction is an ordinary curtailment, with its event. The proof covers only fills that the cancel cannot release.
+
+`RecoveryTest.cancelCountsNoRevivedFillThatTheParentRefuses` is an expected failure. Its decision counts 2.5 kWh, which are then curtailed as unreserved flow.

@@ -40,3 +40,7 @@ If both peers replace their states within one hash cycle of a fault, no correct 
 | Offer only verified snapshots | Each catch-up would replay a hash cycle, which is 13 minutes with 750 markets |
 | The standby executes while its peers share a source | Covers only a follower that copies the leader. When a restarted leader copies the follower, the standby is already a copy of that follower |
 | Replay from a verified state whenever all three share a source | Closes it, for up to 51 minutes of entries after most restarts at the peak, with one replica absent meanwhile. A second state in the background does not fit the heap |
+
+## Still open: the shard stops during a replay
+
+Without a third vote, either state may be the wrong one, so a replica that served meanwhile could answer wrongly. `DivergenceDetectorTest.oneReplicaServesWhileTheOtherReplays` is an expected failure.

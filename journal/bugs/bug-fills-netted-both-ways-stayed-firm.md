@@ -13,3 +13,4 @@
   `PendingUpgradeTest.waitsWhileInterdependentMarketsDoNotFitTheirAncestorsNode` failed without the check, and `InterruptedTradesUpgradeTest.marketsThatMustMoveAreKnownBeforeTheFirstInput` shows the report on a stored state. No test runs the refusal on real nodes.
 - **Limit:** the memory is not reserved. If orders take it between the upgrade and a derating of such a slot, or a recovery leaves such fills, the move is repeated every 30 s, and the change stays pending until there is room.
   Choosing the shard with the most room was not built: the ancestor would have to move too, and no shard may fit the subtree.
+  `InterruptedTradesUpgradeTest.deratingCurtailsNettingOnBothSidesWhoseMarketsCannotMove` is an expected failure. It omits the move, and 10 kW stay firm under a limit of 1 kW.

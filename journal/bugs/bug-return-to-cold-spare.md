@@ -16,3 +16,8 @@ One node was killed, and the spare replaced it after 30 s. One run each, with se
 | When the node has idle time | 95 | 1,688 |
 
 No membership change failed in those runs. The kills themselves cost 1,589, 930 and **2,851** ms.
+
+## Still open: `wait-ready` under sustained overload
+
+It took 131 and 127 s after a restart at twice the capacity. An overload leaves no idle time, so the warm-up lasts its full two minutes. `LeaderReturnTest.readinessDoesNotWaitForTheIdleTimeOfACaughtUpNode` is an expected failure.
+Ignoring the warm-up, as `wait-ready` does with a backoff, was rejected without a run. A rolling restart would then hand shards to a cold node, as in the table's first row.

@@ -1,11 +1,8 @@
 package org.gridmarket.control;
 
-import static org.awaitility.Awaitility.await;
-import java.util.stream.Stream;
-import org.gridmarket.control.placement.CellLayout;
-import org.gridmarket.protocol.control.ReplacementDelay;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.Message;
 import io.netty.channel.EventLoopGroup;
@@ -18,12 +15,15 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.gridmarket.control.placement.CellLayout;
 import org.gridmarket.core.market.MarketShard;
 import org.gridmarket.protocol.control.ControlState;
 import org.gridmarket.protocol.control.ControlUpdate;
 import org.gridmarket.protocol.control.Member;
 import org.gridmarket.protocol.control.NodeStatus;
 import org.gridmarket.protocol.control.PeerRequest;
+import org.gridmarket.protocol.control.ReplacementDelay;
 import org.gridmarket.replication.ReplicaStatus;
 import org.gridmarket.replication.transport.ChannelType;
 import org.gridmarket.replication.transport.NodeTransport;
@@ -76,7 +76,8 @@ class NodeReplacerTest {
             ControlPeers peers =
                     new ControlPeers(startTransport("a"), cache, () -> null, NodeStatus::getDefaultInstance);
             NodeReplacer replacer = new NodeReplacer(peers, new ControlProposer(cache, peers));
-            await().until(() -> Stream.of("b", "c", "d").allMatch(id -> peers.fetchStatus(id).getReachable()));
+            await().until(() -> Stream.of("b", "c", "d")
+                    .allMatch(id -> peers.fetchStatus(id).getReachable()));
 
             replacer.repairCell(statusesByShardId);
             Thread.sleep(DELAY_SECONDS * 1000L + 1);
@@ -96,7 +97,9 @@ class NodeReplacerTest {
         startTransport(nodeId).setRequestHandler(ChannelType.CONTROL, (senderId, payload) -> {
             PeerRequest request = PeerRequest.parseFrom(payload);
             Message response = request.hasProposal()
-                    ? ControlUpdate.newBuilder().addChanges(request.getProposal()).build()
+                    ? ControlUpdate.newBuilder()
+                            .addChanges(request.getProposal())
+                            .build()
                     : status;
             return completedFuture(response.toByteString());
         });

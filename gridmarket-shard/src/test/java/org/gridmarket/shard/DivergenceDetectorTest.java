@@ -6,6 +6,7 @@ import static org.gridmarket.shard.DivergenceDetector.Action.RECOVER;
 import static org.gridmarket.shard.DivergenceDetector.Action.REPLAY;
 
 import java.util.List;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.protocol.v1.log.StateHash;
 import org.gridmarket.protocol.v1.log.StateHashReport;
 import org.gridmarket.shard.DivergenceDetector.Action;
@@ -47,6 +48,24 @@ class DivergenceDetectorTest {
         nowNanos += DivergenceDetector.REPLAY_DELAY_NANOS;
 
         assertThat(receiveHash("c", 200)).isEqualTo(REPLAY);
+    }
+
+    /** Node a leads, c is down, and the state of b is correct. A disputed replica answers nothing. */
+    @Test
+    @ExpectedFailure("without a third vote, neither state is trusted until a replay has ended")
+    void oneReplicaServesWhileTheOtherReplays() {
+        DivergenceDetector leader = new DivergenceDetector(1, "a");
+        leader.recordLoadedState(createReport("a", 200).build(), MARKET_COUNT);
+        Action action = NONE;
+        for (int count = 0; count < 3 && action != REPLAY; count++) {
+            leader.compare("b", detector.createReport(), List.of("a", "b", "c"), true, nowNanos);
+            action = receiveReport("a", leader.createReport().toBuilder());
+            nowNanos += DivergenceDetector.REPLAY_DELAY_NANOS;
+        }
+
+        assertThat(action == REPLAY && detector.isDisputed() && leader.isDisputed())
+                .as("b replays while both replicas are disputed")
+                .isFalse();
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.ReleaseFixture;
@@ -279,6 +280,23 @@ class InterruptedTradesUpgradeTest {
         assertThat(sumPowerWatts(shards, "a", 1)).isZero();
         assertThat(shards.getChangeStatus("substation").excessWatts()).isZero();
         assertThat(shards.moveMissingMarkets()).isEmpty();
+    }
+
+    /** Nothing moves, as when the destination lacks the memory. */
+    @Test
+    @ExpectedFailure("only one shard can cut fills that are netted both ways without headroom")
+    void deratingCurtailsNettingOnBothSidesWhoseMarketsCannotMove() throws IOException {
+        ReleasedShards shards = ReleasedShards.readResource("two-sided-outage-format-3.bin.gz");
+        shards.apply(new Operation.SetMargin("substation", 2000));
+        shards.apply(new Operation.AddLimit(
+                "substation", "open", toSlotMillis(1), toSlotMillis(2), 2000, 2000, false, /* replace= */ true));
+
+        shards.apply(new Operation.AddLimit("left", "derating", toSlotMillis(1), toSlotMillis(2), 1000, 1000));
+        shards.runTicks(SETTLING_TICK_COUNT);
+
+        assertThat(shards.getChangeStatus("left").isPending())
+                .as("pending, with %d W", sumPowerWatts(shards, "a", 1))
+                .isFalse();
     }
 
     @Test

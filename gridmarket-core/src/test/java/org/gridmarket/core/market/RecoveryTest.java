@@ -244,6 +244,26 @@ class RecoveryTest {
         assertThat(countRecoveringMarkets()).isZero();
     }
 
+    /** In the restored state, the buy of c relies on the sale of a. The parent has since given all export headroom to d. */
+    @Test
+    @ExpectedFailure("a cancel cannot wait for the parent, so it counts the revived fills that it cannot release")
+    void cancelCountsNoRevivedFillThatTheParentRefuses() {
+        createGrid(0, 0, 1, 0);
+        grid.place("a", sell(2500));
+        placeAndClear("c", buy(7500).withPower(15_000));
+        Runnable rollback = prepareRollback("left", true);
+        grid.cancel("c");
+        grid.runTicks(40);
+        grid.cancel("a");
+        placeAndClear("d", sell(5000));
+        rollback.run();
+
+        RecordedEvent decision = grid.cancel("a");
+        grid.runTicks(40);
+
+        assertThat(decision.filledWh()).isEqualTo(grid.getLastEvent("a").filledWh());
+    }
+
     @Test
     void shardsThatLoseDifferentEntriesResumeInsideTheLimit() {
         checkRandomRollbacks(0);

@@ -1,7 +1,5 @@
 package org.gridmarket.core.supply;
 
-import org.gridmarket.core.network.DeviceKind;
-import org.gridmarket.core.network.Device;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
@@ -15,6 +13,8 @@ import java.util.stream.IntStream;
 import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
 import org.gridmarket.core.order.Action;
 import org.gridmarket.core.order.Command;
 import org.gridmarket.core.pricing.Tranche;
