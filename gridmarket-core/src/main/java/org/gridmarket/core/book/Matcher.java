@@ -372,7 +372,8 @@ final class Matcher {
         if (shardWh >= availableWh || evaluator.namesQuote()) {
             return 0;
         }
-        long energyWh = estimateTreeDepthWh(order, availableWh) - shardWh;
+        long treeWh = book.energy.estimateTreeDepthWh(getSegmentRow(order), computeMaxEnergyCost(order, availableWh));
+        long energyWh = Math.min(availableWh, treeWh) - shardWh;
         return energyWh <= 0 || book.depthRequests.hasRequest(order, segments.getSlot()) ? 0 : energyWh;
     }
 
@@ -569,7 +570,7 @@ final class Matcher {
         if (!orders.hasLimitPrice(order) || evaluator.namesQuote() || !book.energy.hasTransientPrice(row)) {
             return shardWh;
         }
-        long treeWh = estimateTreeDepthWh(order, energyWh);
+        long treeWh = book.energy.estimateMinTreeDepthWh(row, computeMaxEnergyCost(order, energyWh));
         if (treeWh < shardWh) {
             // The tree's price can improve without a change of the shard's.
             book.markWindowImproved(order, ScanPriority.PROMPT);
@@ -577,11 +578,9 @@ final class Matcher {
         return Math.min(shardWh, treeWh);
     }
 
-    /** Returns how much of {@code energyWh} the tree has within the order's limit price, or 0 unless the round is quiet. */
-    private long estimateTreeDepthWh(int order, long energyWh) {
-        int row = getSegmentRow(order);
-        long maxCost = (long) orders.getMaxCost(order) - book.maker.computeNetRent(row, energyWh - 1);
-        return Math.min(energyWh, book.energy.estimateTreeDepthWh(row, maxCost));
+    /** Returns the order's limit less the rent of the last Wh of {@code energyWh}. */
+    private long computeMaxEnergyCost(int order, long energyWh) {
+        return (long) orders.getMaxCost(order) - book.maker.computeNetRent(getSegmentRow(order), energyWh - 1);
     }
 
     private int getSegmentRow(int order) {

@@ -73,12 +73,14 @@ public final class EnergyPricer {
     /** Like {@link #findTrancheEndWh}, but on the tree's curve if a rebate is expected. */
     public long findExpectedTrancheEndWh(int row, long tradedWh) {
         Round round = findRebatingRound(row);
-        if (round == null) {
-            return findTrancheEndWh(row, tradedWh);
-        }
+        return round == null
+                ? findTrancheEndWh(row, tradedWh)
+                : findTreeTrancheEndWh(row, supply.getPosition().estimateTreeLoadWh(toEpochSlot(row), round), tradedWh);
+    }
+
+    private long findTreeTrancheEndWh(int row, long loadWh, long tradedWh) {
         SupplyCurves curves = supply.getPosition().getCurves();
         Direction direction = Horizon.toDirection(row);
-        long loadWh = supply.getPosition().estimateTreeLoadWh(toEpochSlot(row), round);
         int tranche = curves.findTranche(
                 toEpochSlot(row), WHOLE_SHARE, loadWh + direction.getSign() * tradedWh - direction.getIndex());
         return direction.getSign() * (curves.getEndWh(toEpochSlot(row), WHOLE_SHARE, tranche, direction) - loadWh);
@@ -86,11 +88,29 @@ public final class EnergyPricer {
 
     /** Returns the energy that the tree has in the row's direction at up to {@code maxCost}, or 0 unless a round can be expected to bring it. */
     public long estimateTreeDepthWh(int row, long maxCost) {
+        Round round = findRebatingRound(row);
+        return round == null
+                ? 0
+                : computeTreeDepthWh(row, supply.getPosition().estimateTreeLoadWh(toEpochSlot(row), round), maxCost);
+    }
+
+    /**
+     * Like {@link #estimateTreeDepthWh}, but at most the depth at the level of an open round. Until the shard has made its offers, the
+     * estimate counts twice each trade that this level includes.
+     */
+    public long estimateMinTreeDepthWh(int row, long maxCost) {
+        Round round = findRebatingRound(row);
+        long depthWh = estimateTreeDepthWh(row, maxCost);
+        return round == null || !round.open()
+                ? depthWh
+                : Math.min(depthWh, computeTreeDepthWh(row, round.levelsWh().get(toEpochSlot(row)), maxCost));
+    }
+
+    private long computeTreeDepthWh(int row, long loadWh, long maxCost) {
         long depthWh = 0;
-        while (findRebatingRound(row) != null
-                && depthWh < Integer.MAX_VALUE
-                && computeExpectedAmount(row, depthWh + 1) - computeExpectedAmount(row, depthWh) <= maxCost) {
-            depthWh = findExpectedTrancheEndWh(row, depthWh);
+        while (depthWh < Integer.MAX_VALUE
+                && computeTreeAmount(row, loadWh, depthWh + 1) - computeTreeAmount(row, loadWh, depthWh) <= maxCost) {
+            depthWh = findTreeTrancheEndWh(row, loadWh, depthWh);
         }
         return depthWh;
     }
@@ -109,10 +129,12 @@ public final class EnergyPricer {
     /** Like {@link #computeAmount}, less the expected rebate. */
     private long computeExpectedAmount(int row, long energyWh) {
         Round round = findRebatingRound(row);
-        if (round == null) {
-            return computeAmount(row, energyWh);
-        }
-        long loadWh = supply.getPosition().estimateTreeLoadWh(toEpochSlot(row), round);
+        return round == null
+                ? computeAmount(row, energyWh)
+                : computeTreeAmount(row, supply.getPosition().estimateTreeLoadWh(toEpochSlot(row), round), energyWh);
+    }
+
+    private long computeTreeAmount(int row, long loadWh, long energyWh) {
         return supply.getPosition()
                 .getCurves()
                 .computeCost(

@@ -285,6 +285,18 @@ class RebateTest {
         assertThat(sumAmounts(grid, "a")).isEqualTo(TREE_AMOUNT);
     }
 
+    /** Until the buyer's feeder has made its offer, both the round's level and the shard's load include the buy. */
+    @Test
+    void queuedLimitOrderDoesNotCountATradeTwiceInAnOpenRound() {
+        grid.place("b", sell(3000).withLimitPrice(HIGH_PRICE));
+        buyAcrossTheEdge(1);
+        grid.getNetwork().setPolicy(message -> List.of(message.recipientId().equals("left") ? 750 : 0));
+        grid.runPriceRounds();
+
+        assertThat(grid.sumEnergyWh("b")).isZero();
+        assertThat(sumAmounts(grid, "a")).isEqualTo(TREE_AMOUNT);
+    }
+
     /** The buy takes the tree 1 kWh into the second tranche, and its shard into the third. */
     @Test
     @ExpectedFailure("a queued order whose limit the tree has reached fills at its shard's price before the round")
