@@ -186,7 +186,8 @@ final class Book {
 
     /** Returns whether the removal or the transfer of its device has cancelled the order. */
     boolean isOfRemovedDevice(int order) {
-        return orders.isCancelled(order) && devices.isSuspended(orders.getDevice(order));
+        return orders.isCancelled(order)
+                && (devices.isSuspended(orders.getDevice(order)) || forcedReleases.isOfRestoredDevice(order));
     }
 
     /** Returns whether the order may have fills that others rely on, and that must be released all the same. */

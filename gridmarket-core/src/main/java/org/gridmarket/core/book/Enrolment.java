@@ -147,6 +147,7 @@ public final class Enrolment {
     }
 
     private void requeueOrder(int order) {
+        book.forcedReleases.recordRestoration(order);
         ScheduleUpdater scheduleUpdater = new ScheduleUpdater(book);
         scheduleUpdater.begin(order);
         scheduleUpdater.commit(order);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.gridmarket.core.IntegerMath;
 import org.gridmarket.core.allowance.CurtailmentCauses;
 import org.gridmarket.core.allowance.OffsetMargins;
@@ -27,10 +28,15 @@ final class ForcedReleases {
     /** A fill that its owner has forced out, on which the fills in {@code dependentRow} may rely. */
     private record LiableFill(int order, int dependentRow, int watts) {}
 
+    private record OrderKey(int device, String orderId) {}
+
     private final Book book;
 
     /** The devices whose latest removal or change was a removal by their owner. */
     private final BitSet ownerRemovedDevices = new BitSet();
+
+    /** The orders whose release was pending when their device returned from a removal by its owner. */
+    private List<OrderKey> restoredOrders = List.of();
 
     private boolean isChangingDevice;
 
@@ -49,6 +55,33 @@ final class ForcedReleases {
 
     void setRemovedByOwner(int device, boolean isByOwner) {
         ownerRemovedDevices.set(device, isByOwner);
+    }
+
+    /** Keeps the release of a restored device's order forced, because the cuts for which it pays may already have been ordered. */
+    void recordRestoration(int order) {
+        if (book.orders.isReleasePending(order)
+                && ownerRemovedDevices.get(book.orders.getDevice(order))
+                && !isOfRestoredDevice(order)) {
+            restoredOrders = Stream.concat(restoredOrders.stream(), Stream.of(toKey(order)))
+                    .toList();
+        }
+    }
+
+    boolean isOfRestoredDevice(int order) {
+        return !restoredOrders.isEmpty() && restoredOrders.contains(toKey(order));
+    }
+
+    /** Must precede the removal of {@code order} from the table. */
+    void removeOrder(int order) {
+        if (isOfRestoredDevice(order)) {
+            restoredOrders = restoredOrders.stream()
+                    .filter(key -> !key.equals(toKey(order)))
+                    .toList();
+        }
+    }
+
+    private OrderKey toKey(int order) {
+        return new OrderKey(book.orders.getDevice(order), book.orders.getId(order));
     }
 
     /** While this is set, each release is one that the change of its device forces. */
@@ -102,6 +135,20 @@ final class ForcedReleases {
         long watts = requiredWatts == 0 ? 0 : Math.min(requiredWatts, sumWattsByRow(listLiableFills())[row]);
         if (watts > 0) {
             addMargin(row, IntegerMath.scale(amount, watts, requiredWatts));
+        } else if (requiredWatts > 0) {
+            // Those fills have made room for a cut here, so whoever pays for that cut pays for them too.
+            forwardMargin(Horizon.toOppositeRow(row), amount);
+        }
+    }
+
+    /** Sends {@code margin} towards the ancestor that has ordered a cut in {@code row}, if it has done so to return a pledge. */
+    private void forwardMargin(int row, long margin) {
+        int cause = book.allowanceState.getCapacity().getCauses().findCause(book.allowanceState, row, false);
+        if (cause != CurtailmentCauses.NONE && CurtailmentCauses.getKind(cause) == CauseKind.LOST_OFFSET) {
+            book.allowanceState
+                    .getLink()
+                    .sendMargin(new OffsetMargins.Entry(
+                            book.horizon.toRowId(row), CurtailmentCauses.getDepth(cause), margin));
         }
     }
 
@@ -140,11 +187,10 @@ final class ForcedReleases {
         if (CurtailmentCauses.getKind(cause) != CauseKind.LOST_OFFSET) {
             return;
         }
-        int depth = CurtailmentCauses.getDepth(cause);
         if (hasLiableFill(row)) {
             addMargin(row, margin);
-        } else if (depth < book.allowanceState.getDepth()) {
-            book.allowanceState.getLink().sendMargin(new OffsetMargins.Entry(book.horizon.toRowId(row), depth, margin));
+        } else {
+            forwardMargin(row, margin);
         }
     }
 
@@ -180,6 +226,10 @@ final class ForcedReleases {
         if (codec.hasFieldsOf(5)) {
             codec.readOrWriteBits(ownerRemovedDevices);
             codec.readOrWriteMap(marginsByRowId, 0L, amount -> codec.readOrWriteField((long) amount));
+            restoredOrders = codec.readOrWriteList(
+                    restoredOrders,
+                    new OrderKey(0, ""),
+                    key -> new OrderKey(codec.readOrWriteField(key.device), codec.readOrWriteField(key.orderId)));
         }
     }
 }

@@ -95,6 +95,7 @@ final class OrderCloser {
         if (orders.getUnsettledUntil(order) > horizon.getStartSecond(0)) {
             book.unsettledIds.add(orders.getDevice(order), orders.getId(order), orders.getUnsettledUntil(order));
         }
+        book.forcedReleases.removeOrder(order);
         orders.remove(order);
     }
 

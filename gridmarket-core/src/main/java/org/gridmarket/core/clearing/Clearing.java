@@ -295,7 +295,9 @@ public final class Clearing implements Allocator {
         RowChange change = new RowChange(child);
         boolean wasUnreported = !link.hasReceived();
         for (OffsetMargins.Entry margin : link.listNewMargins(update)) {
-            if (margin.depth() < allowanceState.getDepth()) {
+            // A child that awaits the freed headroom gets it from this market, before the binding one could answer.
+            if (margin.depth() < allowanceState.getDepth()
+                    && pledges.sumRequiredWatts(horizon.findTradingRow(margin.rowId())) == 0) {
                 allowanceState.getLink().sendMargin(margin);
             } else {
                 assignMargin(margin);

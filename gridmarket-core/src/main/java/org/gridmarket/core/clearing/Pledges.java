@@ -94,9 +94,14 @@ final class Pledges {
         }
     }
 
-    /** Divides {@code margin} between the children by the headroom that their curtailments await in {@code row}, which is -1 if it has closed. */
+    /** Returns the headroom that the children's curtailments await in {@code row}, which is -1 if it has closed. */
+    long sumRequiredWatts(int row) {
+        return row < 0 ? 0 : sums.get(row, Summary.REQUIRED);
+    }
+
+    /** Divides {@code margin} between the children by their parts of {@link #sumRequiredWatts}. */
     void divideMargin(int row, OffsetMargins.Entry margin) {
-        long remainingWatts = row < 0 ? 0 : sums.get(row, Summary.REQUIRED);
+        long remainingWatts = sumRequiredWatts(row);
         long remainingAmount = margin.amount();
         for (int index = 0; index < children.length && remainingWatts > 0; index++) {
             long watts = children[index].getSummary(row, Summary.REQUIRED);

@@ -7,6 +7,7 @@ import static org.gridmarket.core.fixture.TestOrder.buy;
 import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.util.List;
+import java.util.Map;
 import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
@@ -14,6 +15,9 @@ import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.fixture.TestShard;
 import org.gridmarket.core.market.Operation;
+import org.gridmarket.core.network.Device;
+import org.gridmarket.core.network.DeviceKind;
+import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.core.pricing.Tranche;
@@ -46,10 +50,16 @@ class ForcedReleaseTest {
 
     /** The nearest market above both feeders has no import headroom of its own. */
     private void fillDependentBuy(String dependentFeederId, long dependentMillis, int shardCount) {
+        String bindingId =
+                Map.of("cousin", "primary", "sibling", "substation").getOrDefault(dependentFeederId, "export");
+        fillDependentBuy(dependentFeederId, dependentMillis, shardCount, bindingId);
+    }
+
+    private void fillDependentBuy(String dependentFeederId, long dependentMillis, int shardCount, String bindingId) {
         grid = new GridBuilder()
                 .addNode("gsp", null, 400_000)
-                .addNode("primary", "gsp", dependentFeederId.equals("cousin") ? 1 : 100_000, 100_000)
-                .addNode("substation", "primary", dependentFeederId.equals("sibling") ? 1 : 100_000, 100_000)
+                .addNode("primary", "gsp", bindingId.equals("primary") ? 1 : 100_000, 100_000)
+                .addNode("substation", "primary", bindingId.equals("substation") ? 1 : 100_000, 100_000)
                 .addNode("export", "substation", 1, 100_000)
                 .addNode("sibling", "substation", 100_000)
                 .addNode("uncle", "primary", 100_000)
@@ -123,6 +133,100 @@ class ForcedReleaseTest {
         assertThat(sumAmounts("dependent")).isZero();
         assertThat(sumAmounts("seller", "first", "last")).isZero();
         grid.finishAudit();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,1", "1,2", "1,3", "3,2", "3,3", "3,4", "3,5"})
+    void ownerPaysAlthoughItRestoresTheDeviceBeforeTheRelease(int shardCount, int tickCount) {
+        fillDependentBuy("sibling", 1_800_000, shardCount);
+
+        grid.apply(new Operation.RemoveDevices("export", List.of("seller"), true));
+        grid.runTicks(tickCount);
+        grid.enrolDevice(TestGrid.createDevice("seller", "export"));
+        grid.getShards().forEach(TestShard::restart);
+        cancelDependentBuy();
+
+        assertThat(sumAmounts("dependent")).isZero();
+        assertThat(sumAmounts("seller", "first", "last")).isZero();
+        grid.finishAudit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void ownerPaysIfTheBindingMarketIsAboveTheCommonParent(int shardCount) {
+        fillDependentBuy("sibling", 1_800_000, shardCount, "primary");
+
+        grid.apply(new Operation.RemoveDevices("export", List.of("seller"), true));
+        cancelDependentBuy();
+
+        assertThat(sumAmounts("seller", "dependent", "first", "last")).isZero();
+        grid.finishAudit();
+    }
+
+    /** The sale relies on the removed buy at "gsp", and "dependent" relies on the sale at "substation". */
+    @Test
+    void ownerPaysForAFillThatReliesOnADependentFill() {
+        grid = new GridBuilder()
+                .addNode("gsp", null, 400_000, 1)
+                .addNode("substation", "gsp", 1, 100_000)
+                .addNode("export", "substation", 1, 100_000)
+                .addNode("sibling", "substation", 100_000)
+                .addNode("other", "gsp", 100_000)
+                .addDevices("other", "buyer")
+                .addDevices("export", "seller")
+                .addDevices("sibling", "dependent")
+                .build();
+        setPrice(LOW_PRICE);
+        placeAndFill("buyer", buy(2000));
+        placeAndFill("seller", sell(2000));
+        setPrice(HIGH_PRICE);
+        placeAndFill("dependent", buy(1000));
+        setPrice(LOW_PRICE);
+
+        grid.apply(new Operation.RemoveDevices("other", List.of("buyer"), true));
+        grid.runPriceRounds();
+
+        long refundedWh = -grid.listEvents("dependent").stream()
+                .filter(event -> event.type() == EventType.CURTAILED)
+                .mapToLong(RecordedEvent::sumEnergyWh)
+                .sum();
+        assertThat(refundedWh).isPositive();
+        assertThat(sumAmounts("buyer")).isEqualTo(refundedWh * (HIGH_PRICE - LOW_PRICE));
+    }
+
+    /** The first cut leaves "dependent" below its minimum power. The rest waits for the cut of the sale that relies on it at "left". */
+    @Test
+    @ExpectedFailure(
+            "the rest of a fill below its minimum power is curtailed after the release, which leaves no order to charge")
+    void ownerPaysForTheRestOfAFillBelowItsMinimumPower() {
+        grid = new GridBuilder()
+                .addNode("gsp", null, 1, 400_000)
+                .addNode("left", "gsp", 100_000, 1)
+                .addNode("buys", "left", 100_000)
+                .addNode("sells", "left", 100_000)
+                .addNode("right", "gsp", 100_000)
+                .addDevices("right", "seller", "other")
+                .addDevices("sells", "neighbour")
+                .build();
+        grid.enrolDevice(new Device("dependent", "home", "buys", DeviceKind.BATTERY, 6000, 6000, 6000));
+        setPrice(LOW_PRICE);
+        placeAndFill("seller", sell(1000));
+        placeAndFill("other", sell(2000));
+        setPrice(HIGH_PRICE);
+        placeAndFill("dependent", buy(3000).withPower(6000));
+        setPrice(LOW_PRICE);
+        placeAndFill("neighbour", sell(2000));
+
+        grid.apply(new Operation.RemoveDevices("right", List.of("seller"), true));
+        grid.runPriceRounds();
+
+        assertThat(sumAmounts("dependent")).isZero();
+        assertThat(sumAmounts("seller")).isEqualTo(3000L * (HIGH_PRICE - LOW_PRICE));
+    }
+
+    private void setPrice(int price) {
+        grid.setPrice("gsp", 1, price);
+        grid.runPriceRounds();
     }
 
     @Test
