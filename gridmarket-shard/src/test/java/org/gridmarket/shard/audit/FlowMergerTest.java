@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.gridmarket.core.audit.Check;
 import org.gridmarket.core.audit.Violations;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.order.FillKind;
 import org.gridmarket.core.view.ChangeStatus;
 import org.gridmarket.shard.TestGrid;
@@ -70,6 +71,26 @@ class FlowMergerTest {
 
         merger.mergeAll();
         return violations.getCount(Check.LIMITS);
+    }
+
+    /** The feeder "far" is rated 200 kW. Its log holds only its path and its recovered events. */
+    @Test
+    @ExpectedFailure("no surviving entry holds the rating of a market whose creation and departure were lost")
+    void findsAnOverloadOfAMarketWhoseCreationWasLost() {
+        Violations violations = new Violations();
+        FlowMerger merger = new FlowMerger(TestGrid.SHARD_IDS, violations);
+        FlowStep setup = new FlowStep();
+        setup.operations.addAll(TestGrid.listSetupOperations(ROOT_SHARD));
+        merger.getInput(ROOT_SHARD).add(setup);
+        FlowStep repair = createStep(2, 1000, "far", 250_000);
+        repair.arrivalPaths.add(List.of("root", "far"));
+        merger.getInput(FAR_SHARD).add(repair);
+        TestGrid.SHARD_IDS.forEach(shardId -> merger.getInput(shardId).end());
+
+        merger.mergeAll();
+
+        assertThat(violations.listExamples())
+                .anyMatch(example -> example.contains("'far'") && example.contains("250000 W"));
     }
 
     @Test

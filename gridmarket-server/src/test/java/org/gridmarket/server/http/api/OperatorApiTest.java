@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.gridmarket.client.ClusterFile;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.scenario.Scenario;
 import org.gridmarket.server.launcher.InProcessCluster;
 import org.gridmarket.server.launcher.LocalCluster;
@@ -374,29 +375,7 @@ class OperatorApiTest {
     void endedOrderNamesTheChangeThatCurtailedIt() {
         String device = "/v1/devices/short-1";
         String explanation = device + "/orders/night/explanation";
-        api.post(
-                market + "/base-load",
-                "{'baseLoad': [%s, %s]}".formatted(formatLoad(SLOT, 0), formatLoad(NEXT_SLOT, 0)));
-        api.post(
-                market + "/devices",
-                "{'devices': [{'deviceId': 'short-1', 'homeId': 'short', 'kind': 'battery', 'maxImportKw': 7, 'maxExportKw': 7}]}");
-        String command =
-                "{'sequence': %d, 'action': '%s', 'orderId': 'night', 'side': 'buy', 'energyKwh': 1, 'maxPowerKw': 7, 'serviceLevel': 'gold', 'earliestStart': '"
-                        + SLOT + "', 'deadline': '" + NEXT_SLOT + "'}";
-        api.post(device + "/commands", command.formatted(1, "place"));
-        await().until(() -> api.get(explanation).at("/order/status").asText().equals("filled"));
-        api.post(
-                market + "/limits",
-                "{'importLimitKw': 0, 'start': '%s', 'reason': 'another period'}".formatted(NEXT_SLOT));
-        api.post(
-                market + "/limits",
-                "{'importLimitKw': 0, 'exportLimitKw': 0, 'end': '%s', 'reason': 'cable fault'}".formatted(NEXT_SLOT));
-        api.post(market + "/limits", "{'importLimitKw': 50, 'reason': 'not the lowest'}");
-        await().until(() ->
-                api.get(device + "/events").findValuesAsText("cause").contains("outage"));
-        String time = api.post(device + "/commands", command.formatted(2, "cancel"))
-                .get("time")
-                .asText();
+        String time = curtailAndCancelOrder("short");
 
         JsonNode ended = otherNode.get(explanation);
 
@@ -414,6 +393,56 @@ class OperatorApiTest {
         JsonNode aggregatorView = api.withToken(token).get(explanation);
         assertThat(aggregatorView.findValuesAsText("cause")).containsExactly("outage");
         assertThat(aggregatorView.get("changes")).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("an event does not hold its change, and the market drops the oldest records by size")
+    void endedOrderNamesItsChangeAfterManyLaterOnes() {
+        String explanation = "/v1/devices/dated-1/orders/night/explanation";
+        curtailAndCancelOrder("dated");
+        await().until(() -> api.get(explanation).findValuesAsText("reason").contains("cable fault"));
+
+        for (int count = 0; count < 150; count++) {
+            JsonNode limit =
+                    api.post(market + "/limits", "{'importLimitKw': 60, 'reason': 'a later inspection of the cable'}");
+            api.call(
+                    200,
+                    "DELETE",
+                    market + "/limits/" + limit.findValue("limitId").asText(),
+                    "");
+        }
+
+        assertThat(api.get(explanation).findValuesAsText("reason")).containsExactly("cable fault");
+    }
+
+    /** Returns the time of the cancel. */
+    private String curtailAndCancelOrder(String homeId) {
+        String device = "/v1/devices/" + homeId + "-1";
+        String explanation = device + "/orders/night/explanation";
+        api.post(
+                market + "/base-load",
+                "{'baseLoad': [%s, %s]}".formatted(formatLoad(SLOT, 0), formatLoad(NEXT_SLOT, 0)));
+        api.post(
+                market + "/devices",
+                "{'devices': [{'deviceId': '%s-1', 'homeId': '%s', 'kind': 'battery', 'maxImportKw': 7, 'maxExportKw': 7}]}"
+                        .formatted(homeId, homeId));
+        String command =
+                "{'sequence': %d, 'action': '%s', 'orderId': 'night', 'side': 'buy', 'energyKwh': 1, 'maxPowerKw': 7, 'serviceLevel': 'gold', 'earliestStart': '"
+                        + SLOT + "', 'deadline': '" + NEXT_SLOT + "'}";
+        api.post(device + "/commands", command.formatted(1, "place"));
+        await().until(() -> api.get(explanation).at("/order/status").asText().equals("filled"));
+        api.post(
+                market + "/limits",
+                "{'importLimitKw': 0, 'start': '%s', 'reason': 'another period'}".formatted(NEXT_SLOT));
+        api.post(
+                market + "/limits",
+                "{'importLimitKw': 0, 'exportLimitKw': 0, 'end': '%s', 'reason': 'cable fault'}".formatted(NEXT_SLOT));
+        api.post(market + "/limits", "{'importLimitKw': 50, 'reason': 'not the lowest'}");
+        await().until(() ->
+                api.get(device + "/events").findValuesAsText("cause").contains("outage"));
+        return api.post(device + "/commands", command.formatted(2, "cancel"))
+                .get("time")
+                .asText();
     }
 
     @Test
