@@ -3,7 +3,9 @@ package org.gridmarket.core.book;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ToLongBiFunction;
@@ -40,6 +42,9 @@ public final class DeviceArchive {
 
     /** No record has a higher last position. */
     private long maxPosition = DeviceEvent.NO_POSITION;
+
+    /** The homes' rows. It is derived, and lasts until the end of an enrolment or the next call of {@link #archiveRows}. */
+    private @Nullable Map<String, Integer> homesById;
 
     DeviceArchive(Book book, DeviceChanges changes, BookQueries queries) {
         this.book = book;
@@ -140,6 +145,7 @@ public final class DeviceArchive {
             changes.clearRow(row);
             devices.freeDevice(row);
         }
+        dropHomeIndex();
         List<String> homeIds = new ArrayList<>();
         for (int home : devices.findEmptyHomes().stream().toArray()) {
             homeIds.add(devices.getHomeId(home));
@@ -158,15 +164,27 @@ public final class DeviceArchive {
         countDevice(archived, -1);
         DeviceDetail detail = archived.detail();
         Device device = detail.device();
-        int home = devices.findHome(device.homeId());
-        int row = book.addDevice(
-                device, home == DeviceTable.NONE ? book.addHome(device.homeId()) : home, archived.ordinal());
+        int row = book.addDevice(device, requireHome(device.homeId()), archived.ordinal());
         devices.setRemoved(row, true);
         devices.setRestrictions(row, archived.restrictions());
         devices.setSequences(row, detail.nextSequence(), detail.lastEventSequence());
         devices.setLastPosition(row, detail.lastPosition());
         changes.restoreRow(row, detail);
         return row;
+    }
+
+    /** Returns the row of {@code homeId}, which it adds if there is none. Only the first call of a series reads all homes. */
+    int requireHome(String homeId) {
+        if (homesById == null) {
+            Map<String, Integer> homes = new HashMap<>();
+            devices.streamHomes().forEach(home -> homes.put(devices.getHomeId(home), home));
+            homesById = homes;
+        }
+        return homesById.computeIfAbsent(homeId, book::addHome);
+    }
+
+    void dropHomeIndex() {
+        homesById = null;
     }
 
     private void countDevice(ArchivedDevice archived, int sign) {

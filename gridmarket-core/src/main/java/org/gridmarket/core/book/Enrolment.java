@@ -71,8 +71,6 @@ public final class Enrolment {
      * @param isAfterLoad whether they count as absent until now
      */
     public int[] enrol(List<Device> newDevices, boolean isAfterLoad) {
-        Map<String, Integer> homesById = new HashMap<>();
-        devices.streamHomes().forEach(home -> homesById.put(devices.getHomeId(home), home));
         int firstOrdinal = devices.getDeviceCount() + archive.getCount();
         if (isAfterLoad && !newDevices.isEmpty()) {
             changes.getHistories().recordEnrolment(firstOrdinal);
@@ -80,8 +78,7 @@ public final class Enrolment {
         int[] rows = new int[newDevices.size()];
         for (int index = 0; index < rows.length; index++) {
             Device device = newDevices.get(index);
-            int home = homesById.computeIfAbsent(device.homeId(), book::addHome);
-            rows[index] = book.addDevice(device, home, firstOrdinal + index);
+            rows[index] = book.addDevice(device, archive.requireHome(device.homeId()), firstOrdinal + index);
             book.policy.countDevice(rows[index], 1);
         }
         return rows;
@@ -140,6 +137,7 @@ public final class Enrolment {
     /** Must end each enrolment, which can restore devices, and can add one to a home for each that it has removed. */
     public void relinkDevices() {
         book.orders.getIndex().relinkDevices(devices);
+        archive.dropHomeIndex();
     }
 
     public int getLiveOrderCount() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.gridmarket.core.fixture.TestGrid.createDevice;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -154,6 +155,29 @@ class DeviceArchiveTest {
                         device -> visitedIds.add(device.id()));
 
         assertThat(visitedIds).containsExactly("a", "b", "c", "new");
+    }
+
+    /** A search of all homes for each device makes the ratio about 50. With an index it is under 2. */
+    @Test
+    void restorationTakesNoCpuTimeForEachPairOfDeviceAndHome() {
+        assertThat(measureRestorationCpuNanos(120_000)).isLessThan(15 * measureRestorationCpuNanos(3000));
+    }
+
+    private static long measureRestorationCpuNanos(int deviceCount) {
+        TestGrid grid = GridBuilder.describeFeeder(10_000).build();
+        grid.setChecksEnabled(false);
+        List<Device> devices = IntStream.range(0, deviceCount)
+                .mapToObj(index -> createDevice("device-" + index, "feeder"))
+                .toList();
+        grid.apply(new Operation.EnrolDevices("feeder", devices));
+        List<Device> restored = devices.subList(0, 3000);
+        removeDevices(grid, "feeder", restored.stream().map(Device::id).toArray(String[]::new));
+        grid.advanceThroughGates(10);
+        assertThat(countRows(grid, "feeder")).isEqualTo(3 + deviceCount - restored.size());
+
+        long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        grid.apply(new Operation.EnrolDevices("feeder", restored));
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
     }
 
     @Test
