@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestGrid.toSlotMillis;
 
 import java.util.stream.Stream;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
 import org.gridmarket.core.order.Side;
 import org.gridmarket.core.view.DeviceDetail;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -39,6 +41,18 @@ class TrimmedFillsTest {
         grid.advanceTo(secondMillis + 2000);
 
         assertThat(grid.getDevice("a").trimmedFills()).allMatch(fill -> fill.endMillis() > secondMillis + 1000);
+    }
+
+    @Test
+    @ExpectedFailure("a trimmed fill belongs to no order, so an export of orders lacks the rest of the second of a trade")
+    void orderHasItsRunningFillInTheSecondOfATrade() {
+        TestOrder order = TestOrder.buy(50_000).withSlots(0, 1).withPower(5000);
+        grid.place("a", order);
+        grid.advanceClocks(60_300, 0);
+        grid.amend("a", order.withPower(8000));
+
+        assertThat(grid.getDevice("a").orders().get(0).schedule().get(0).startMillis())
+                .isLessThanOrEqualTo(grid.getMarketMillis());
     }
 
     private int sumPowerWatts(long millis) {

@@ -13,6 +13,8 @@ import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.network.BaseLoad;
 import org.gridmarket.core.network.Direction;
 import org.gridmarket.core.network.FeederSwitch;
+import org.gridmarket.core.order.CauseKind;
+import org.gridmarket.core.order.EventCause;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.ServiceLevel;
 import org.gridmarket.core.pricing.Tranche;
@@ -284,5 +286,22 @@ class OpenSwitchTest {
 
         assertThat(grid.getChangeStatus("new").overload())
                 .isEqualTo(new ChangeStatus.Overload(Direction.IMPORT, toSlotMillis(0), 40_000));
+    }
+
+    @Test
+    @ExpectedFailure("an old ancestor lowers the feeder's own bound, which has neither its cause nor its id")
+    void cutOnTheOldPathNamesItsLimit() {
+        TestGrid grid = describeNetwork().build();
+        grid.place("a", buy(5000));
+        grid.runPriceRounds();
+        beginSwitch(grid);
+        runTransfers(grid);
+
+        grid.setLimits("old", 4000, 100_000);
+        grid.runPriceRounds();
+
+        assertThat(grid.getLastEvent("a").cause())
+                .extracting(EventCause::kind, EventCause::bindingMarketId)
+                .containsExactly(CauseKind.LIMIT, "old");
     }
 }

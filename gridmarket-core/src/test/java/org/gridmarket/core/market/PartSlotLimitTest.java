@@ -8,11 +8,13 @@ import static org.gridmarket.core.fixture.TestOrder.sell;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.RecordedEvent;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.order.EventType;
 import org.gridmarket.core.order.ServiceLevel;
+import org.gridmarket.core.view.MarketDetail;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -125,5 +127,17 @@ class PartSlotLimitTest {
         grid.runTicks(40);
 
         assertThat(grid.getFlowWatts("right", 1)).isEqualTo(20_000);
+    }
+
+    @Test
+    @ExpectedFailure("above a feeder, an ended limit binds until the next review, but the view has only the remaining limits")
+    void substationShowsTheLimitThatSetsItsCapacity() {
+        grid.apply(new Operation.SetLimit("substation", toMillis(0), toMillis(6), 5000, 5000));
+        grid.advanceTo(toMillis(6) - 5000);
+        grid.advanceTo(toMillis(6) + 5000);
+        grid.runPriceRounds();
+
+        MarketDetail.Flow flow = grid.getMarket("substation").slots().get(0).importFlow();
+        assertThat(flow.limitWatts()).isEqualTo(flow.capacityWatts());
     }
 }
