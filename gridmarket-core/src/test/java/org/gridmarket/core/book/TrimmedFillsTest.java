@@ -44,7 +44,8 @@ class TrimmedFillsTest {
     }
 
     @Test
-    @ExpectedFailure("a trimmed fill belongs to no order, so an export of orders lacks the rest of the second of a trade")
+    @ExpectedFailure(
+            "a trimmed fill belongs to no order, so an export of orders lacks the rest of the second of a trade")
     void orderHasItsRunningFillInTheSecondOfATrade() {
         TestOrder order = TestOrder.buy(50_000).withSlots(0, 1).withPower(5000);
         grid.place("a", order);

@@ -130,7 +130,8 @@ class PartSlotLimitTest {
     }
 
     @Test
-    @ExpectedFailure("above a feeder, an ended limit binds until the next review, but the view has only the remaining limits")
+    @ExpectedFailure(
+            "above a feeder, an ended limit binds until the next review, but the view has only the remaining limits")
     void substationShowsTheLimitThatSetsItsCapacity() {
         grid.apply(new Operation.SetLimit("substation", toMillis(0), toMillis(6), 5000, 5000));
         grid.advanceTo(toMillis(6) - 5000);
