@@ -18,4 +18,5 @@
 - **Rerun.** The first case also had 50 event streams and 10,000 Java commands/s. It delivered 29,000 to 34,000 events/s instead of 7,000 to 11,000, and 15,000 to 18,000 after a node's pause of 3 s.
 - **Test.** `BatchQueueTest`. Two of its four tests failed when no batch was queued. It does not cover the route's use of the queue, which only the runs above show.
 - **Cost.** A node's large batches are limited to about 9,000 commands for each round trip. While a cell is down, two tokens that send only to it can delay each other large batch by 3 s or more (`BatchQueueTest.batchDoesNotWaitForTheTurnTimeoutOfASilentShard`).
+  On six processes, with eight open batches of 900 KB for each such token, a third token's batches took 3 s. With one such token, others did not wait, but its own batch for the running cell took 10 s.
 - **Not covered.** Single commands and batches under 16 KiB do not wait, so thousands of connections could cause the same.
