@@ -36,7 +36,7 @@ class FaultCheckCommandTest {
         assertThat(output.toString()).contains("FAIL  REPLAY");
     }
 
-    /** A slot lasts 10 s, so even a short run closes some. */
+    /** A slot lasts 10 s and each partition at least 1.5 s, so a slot with trades closes however fast the machine is. */
     @Test
     @EnabledOnOs(OS.LINUX)
     void checksTheInvoicesOfTheClosedSlots() {
@@ -44,9 +44,9 @@ class FaultCheckCommandTest {
                         "--nodes",
                         "3",
                         "--faults",
-                        "1",
+                        "8",
                         "--kinds",
-                        "power_loss",
+                        "cut_one_link",
                         "--rate",
                         "200",
                         "--clock-speed",
