@@ -10,3 +10,9 @@
 - **Cost:** with a second fault, an old disk on one peer, entries can be lost that begin in the unreadable bytes and that the other peer lacks. The quarantine keeps them.
 
 No rule avoids both the wait and that loss. A peer that never received an entry looks like one that was rolled back to before it, and the only other witness is unreadable.
+
+## Still open: a peer that was down
+
+A tester stopped one real node for about a minute of trading, restarted the cell, and gave another node `EIO` on that shard's log. The shard had no leader after 90 s, although only one disk was damaged. A log under 64 KiB recovered.
+The lagging peer suggests a second fault, so the replica waits. Without that rule, a damaged log that is ahead of both peers would be replaced, so the rule stays.
+`UnreadableFileTest.groupRestartsAlthoughOneLogIsUnreadableAndAPeerWasDown` is an expected failure, and passes if no peer is stopped early.

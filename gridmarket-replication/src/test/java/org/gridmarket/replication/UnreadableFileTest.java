@@ -7,6 +7,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,6 +79,27 @@ class UnreadableFileTest extends ClusterFixture {
 
         cluster.startNodes("a", "b", "c");
 
+        cluster.commitValues(1);
+        cluster.assertNoValueLost("a", "b", "c");
+    }
+
+    @Test
+    @ExpectedFailure(
+            "A peer that was down looks like an old disk, so a replica with a hidden log end waits for an operator")
+    void groupRestartsAlthoughOneLogIsUnreadableAndAPeerWasDown() throws IOException {
+        cluster.options = FREQUENT_SNAPSHOTS;
+        startMembers();
+        commitUntilCompacted("a", "b", "c");
+        cluster.stopNodes("c");
+        cluster.commitValues(100);
+        cluster.stopNodes("a", "b");
+        makeUnreadable(TestFiles.findFiles(cluster.getDirectory("a"), ".log"));
+        makeUnreadable(TestFiles.findFiles(cluster.getDirectory("a"), "manifest"));
+        makeUnreadable(List.of(cluster.getDirectory("a").resolve("current/vote")));
+
+        cluster.startNodes("a", "b", "c");
+
+        cluster.waitFor(() -> Files.exists(cluster.getDirectory("a").resolve("quarantine")));
         cluster.commitValues(1);
         cluster.assertNoValueLost("a", "b", "c");
     }
