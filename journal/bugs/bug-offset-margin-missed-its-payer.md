@@ -6,5 +6,6 @@
 - **Fix:** The first market with a child that awaits the headroom divides the margin. A feeder without a liable fill sends it on with the margin of its own cut.
 - **Tests:** `ForcedReleaseTest.ownerPaysIfTheBindingMarketIsAboveTheCommonParent` and `ownerPaysForAFillThatReliesOnADependentFill` failed without the fix.
 - **Cost:** If two removals or a derating await headroom in one row at once, the nearest can get the other's margin.
-- **Open:** If the first cut leaves a fill below its minimum power, and the rest must wait for headroom, the device is released first and the operator pays for that rest. That is 4 of 1,500 random trees, and has an expected failure.
-  Two more lost 2.4p and 0.3p, for causes that are not traced. Holding the release until every remainder has gone would keep a removed device's fill firm behind a partition, so it was not built.
+- **Open:** If the first cut leaves a fill below its minimum power, and the rest must wait for headroom, the device is released first and the operator pays for that rest. That is 4 of 1,500 random trees, and it has an expected failure.
+  So has a part-slot fill that a parent cuts to make room for a dependent cut on the same feeder. Four more of 2,700 trees lost 0.3p to 12p, for causes that are not traced.
+  Holding the release until every remainder has gone would keep a removed device's fill firm behind a partition, so it was not built.

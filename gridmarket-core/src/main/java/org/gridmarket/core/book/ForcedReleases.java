@@ -190,7 +190,9 @@ final class ForcedReleases {
         if (hasLiableFill(row)) {
             addMargin(row, margin);
         } else {
-            forwardMargin(row, margin);
+            // A cut that no ancestor has ordered makes room for one in the opposite row.
+            boolean isOrdered = CurtailmentCauses.getDepth(cause) < book.allowanceState.getDepth();
+            forwardMargin(isOrdered ? row : Horizon.toOppositeRow(row), margin);
         }
     }
 

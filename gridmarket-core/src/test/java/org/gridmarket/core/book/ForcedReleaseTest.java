@@ -163,24 +163,25 @@ class ForcedReleaseTest {
         grid.finishAudit();
     }
 
-    /** The sale relies on the removed buy at "gsp", and "dependent" relies on the sale at "substation". */
-    @Test
-    void ownerPaysForAFillThatReliesOnADependentFill() {
+    /** The sale relies on the removed buy at "gsp", and "dependent" relies on the sale at "substation" or at its feeder. */
+    @ParameterizedTest
+    @CsvSource({"sibling,1800000,1", "export,900000,100000"})
+    void ownerPaysForAFillThatReliesOnADependentFill(String feederId, long dependentMillis, long substationWatts) {
         grid = new GridBuilder()
                 .addNode("gsp", null, 400_000, 1)
-                .addNode("substation", "gsp", 1, 100_000)
+                .addNode("substation", "gsp", substationWatts, 100_000)
                 .addNode("export", "substation", 1, 100_000)
                 .addNode("sibling", "substation", 100_000)
                 .addNode("other", "gsp", 100_000)
                 .addDevices("other", "buyer")
                 .addDevices("export", "seller")
-                .addDevices("sibling", "dependent")
+                .addDevices(feederId, "dependent")
                 .build();
         setPrice(LOW_PRICE);
         placeAndFill("buyer", buy(2000));
         placeAndFill("seller", sell(2000));
         setPrice(HIGH_PRICE);
-        placeAndFill("dependent", buy(1000));
+        placeAndFill("dependent", buy(1000).withWindow(toSlotMillis(1), toSlotMillis(1) + dependentMillis));
         setPrice(LOW_PRICE);
 
         grid.apply(new Operation.RemoveDevices("other", List.of("buyer"), true));
@@ -192,6 +193,13 @@ class ForcedReleaseTest {
                 .sum();
         assertThat(refundedWh).isPositive();
         assertThat(sumAmounts("buyer")).isEqualTo(refundedWh * (HIGH_PRICE - LOW_PRICE));
+    }
+
+    @Test
+    @ExpectedFailure(
+            "the margin goes to the substation and back, while its feeder already frees the headroom for the release")
+    void ownerPaysForAPartSlotFillThatReliesOnADependentFillAtItsParent() {
+        ownerPaysForAFillThatReliesOnADependentFill("export", 900_000, 1);
     }
 
     /** The first cut leaves "dependent" below its minimum power. The rest waits for the cut of the sale that relies on it at "left". */
