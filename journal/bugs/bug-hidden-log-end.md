@@ -13,6 +13,6 @@ No rule avoids both the wait and that loss. A peer that never received an entry 
 
 ## Still open: a peer that was down
 
-A tester stopped one real node for about a minute of trading, restarted the cell, and gave another node `EIO` on that shard's log. The shard had no leader after 90 s, although only one disk was damaged. A log under 64 KiB recovered.
+A tester stopped one real node for 900 commands and a further 20 s, restarted the cell, and gave another node `EIO` on that shard's log. The shard had no leader after 90 s, although only one disk was damaged. That is one run. In another, a shard without orders recovered.
 The lagging peer suggests a second fault, so the replica waits. Without that rule, a damaged log that is ahead of both peers would be replaced, so the rule stays.
 `UnreadableFileTest.groupRestartsAlthoughOneLogIsUnreadableAndAPeerWasDown` is an expected failure, and passes if no peer is stopped early.
