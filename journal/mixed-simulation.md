@@ -166,6 +166,7 @@ Later failures were all traced. The third column has the features that were adde
 | `FIRM_FILLS` | 14,503,126 | | [Fixed](bugs/bug-device-change-added-disjoint-fills.md) |
 | `REDUCTION` | 51,000,281 | `MEASUREMENTS,SWITCHES,DERATINGS,SELLS,MINIMUM_POWERS` | [Fixed](bugs/bug-switch-erased-an-earlier-reduction.md) |
 | `LEVEL_ORDER` | 13,202,055 | | [Fixed](bugs/bug-gold-left-no-room-for-gold.md) |
+| `PROGRESS` | 16,261,621 | | [Fixed for bronze](bugs/bug-order-requested-the-room-that-it-left.md) |
 
 Seeds 8,605,898 and 8,501,524, and the ten untraced seeds of order, progress and termination on `4b49c89b`, pass on `5d8eab6e`. Later rules change their inputs' effects, so that proves no fix.
 

@@ -196,7 +196,9 @@ final class DemandCollector {
             return runEndSlot;
         }
         boolean yields = !isWholeSlot && yieldsPartSlot(order, slot);
-        if (countOversized(order, slot, runEndSlot, watts, stepWatts, yields) || yields) {
+        if (countOversized(order, slot, runEndSlot, watts, stepWatts, yields)
+                || yields
+                || leavesUnclaimedRoom(order, slot, unusedWatts)) {
             // An order that cannot book now claims nothing, and gets only the headroom that no other order requests.
             demand.addDemoted(slot, runEndSlot, orders.getLevel(order), watts);
             demand.addStep(slot, runEndSlot, stepWatts);
@@ -217,6 +219,13 @@ final class DemandCollector {
                     stepWatts);
         }
         return runEndSlot;
+    }
+
+    /** A claiming level keeps its request for the room that it leaves, so that no lower level takes that. */
+    private boolean leavesUnclaimedRoom(int order, int slot, long unusedWatts) {
+        return matcher.getRoom()
+                        .leavesAllHeadroom(order, toRow(slot), deviceRequests.getHeldWatts(slot), (int) unusedWatts)
+                && getClaimingLevel(order, slot) == QueuedDemand.UNCLAIMED;
     }
 
     /** Returns whether {@link Matcher#computeRequestedWatts} is positive in a slot without a fill or a limit inside it. */

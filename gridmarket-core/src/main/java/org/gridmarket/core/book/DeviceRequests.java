@@ -58,6 +58,10 @@ final class DeviceRequests {
         }
     }
 
+    int getHeldWatts(int slot) {
+        return heldWatts[slot];
+    }
+
     boolean hasFill(int slot) {
         return heldWatts[slot] > 0;
     }

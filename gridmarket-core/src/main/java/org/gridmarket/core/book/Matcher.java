@@ -67,6 +67,10 @@ final class Matcher {
         holdbackWait = new HoldbackWait(book, room);
     }
 
+    MinimumPowerRoom getRoom() {
+        return room;
+    }
+
     HoldbackWait getHoldbackWait() {
         return holdbackWait;
     }

@@ -82,6 +82,15 @@ final class MinimumPowerRoom {
         return unusedWatts >= reachableWatts ? watts : leaveRoom(order, heldWatts, watts, reachableWatts, minWatts);
     }
 
+    /** Returns whether all the headroom that {@code row} can get is the room that the order leaves beside its {@code heldWatts}. */
+    boolean leavesAllHeadroom(int order, int row, int heldWatts, int unusedWatts) {
+        if (heldWatts == 0 || orders.getMinWatts(order) == 0) {
+            return false;
+        }
+        long reachableWatts = book.availability.getReachableWatts(row);
+        return reachableWatts > 0 && limitByHoldback(order, row, heldWatts, unusedWatts, reachableWatts) == 0;
+    }
+
     private long leaveRoom(int order, int heldWatts, long watts, long headroom, int roomWatts) {
         long limitedWatts = Math.min(watts, headroom - roomWatts);
         return limitedWatts < 0 || heldWatts + limitedWatts < Math.max(1, orders.getMinWatts(order))

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.gridmarket.core.fixture.TestOrder.buy;
 
 import java.util.List;
+import org.gridmarket.core.config.Parameter;
+import org.gridmarket.core.fixture.ExpectedFailure;
 import org.gridmarket.core.fixture.GridBuilder;
 import org.gridmarket.core.fixture.TestGrid;
 import org.gridmarket.core.fixture.TestOrder;
@@ -74,5 +76,34 @@ class MinimumPowerRoomTest {
         grid.advanceThroughGates(3);
 
         assertThat(grid.sumEnergyWh("first")).isEqualTo(16_500);
+    }
+
+    @Test
+    void orderOnAnotherFeederBooksTheRoom() {
+        assertOtherFeederBooksTheRoom(ServiceLevel.BRONZE);
+    }
+
+    @Test
+    @ExpectedFailure("a parent cannot tell a claim to unused room from one that its order would book")
+    void silverOnAnotherFeederBooksTheRoomThatSilverLeft() {
+        assertOtherFeederBooksTheRoom(ServiceLevel.SILVER);
+    }
+
+    /** The first order leaves 3,000 W. A share of those in proportion to the queues is below the second order's minimum power. */
+    private static void assertOtherFeederBooksTheRoom(ServiceLevel level) {
+        TestGrid grid = GridBuilder.describeTree(400_000, 7100, 100_000)
+                .set(Parameter.HOLDBACK_PERMILLE, 150)
+                .build();
+        grid.enrolDevice(new Device("first", "home-first", "left", DeviceKind.EV, 7000, 0, 3000));
+        grid.enrolDevice(new Device("second", "home-second", "right", DeviceKind.EV, 1400, 0, 1400));
+        grid.place("first", buy(3500).withPower(7000).withSlots(3, 3).withLevel(level));
+        grid.runPriceRounds();
+        assertThat(grid.getFlowWatts("left", 3)).isEqualTo(4100);
+
+        grid.place("second", buy(700).withPower(1400).withSlots(3, 3).withLevel(level));
+        grid.runPriceRounds();
+
+        assertThat(grid.getFlowWatts("right", 3)).isEqualTo(1400);
+        assertThat(grid.getFlowWatts("substation", 3)).isLessThanOrEqualTo(7100);
     }
 }

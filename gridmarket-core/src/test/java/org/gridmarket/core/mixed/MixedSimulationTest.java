@@ -206,6 +206,11 @@ class MixedSimulationTest {
     }
 
     @Test
+    void bronzeRequestsNoShareOfTheRoomThatItLeaves() {
+        assertAllChecksHold(16_261_621);
+    }
+
+    @Test
     void rowKeepsNettingWhileATransferredFeederHidesItsPledge() {
         assertAllChecksHold(14_201_849);
     }
