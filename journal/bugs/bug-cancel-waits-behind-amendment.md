@@ -32,4 +32,4 @@ The table omits three answers, and none is better:
 
 Counting is thus the only answer whose later correction is an ordinary curtailment, with its event. The proof covers only fills that the cancel cannot release.
 
-`RecoveryTest.cancelCountsNoRevivedFillThatTheParentRefuses` is an expected failure. Its decision counts 2.5 kWh, which are then curtailed as unreserved flow.
+`RecoveryTest.revivedFillThatACancelCannotReleaseCountsUntilItIsCurtailed` shows this limit. Its decision counts 2.5 kWh, which are then curtailed as unreserved flow.
