@@ -43,3 +43,21 @@ The CPU per command is unchanged, but p99 was worse in each pair, and missed 100
 [releasing what exceeds an amended order's advance share](bugs/bug-revision-bypassed-rationing.md). An order's row also grew from 84 to over 100 bytes.
 
 `bench` does not use the gateway stream. With 100 such streams at 7,500 commands/s on a shared machine, the nodes went from 2.1-2.5 to 2.8-2.9 cores, and p99 from 54-66 to 92-104 ms. That includes TLS between peers.
+
+## The later fixes
+
+The main job ran for 120 s with seed 8301, alternately on `5d8eab6e` and on `6bb6b466`, three times each, on an otherwise idle 32-core machine. The second build adds the fixes of divergence,
+of the standby's limit, of removed devices and memory admission, and of rebates and curtailment order. No run had a violation or a refusal, and all served 47.6% of the energy.
+
+| | `5d8eab6e` | `6bb6b466` |
+|---|---|---|
+| Server CPU per command, µs | 40.2; 41.7; 43.4 | 41.4; 42.2; 45.4 |
+| p50, ms | 30; 31; 34 | 32; 32; 51 |
+| p99, ms | 67; 73; 97 | 92; 78; **197** |
+| Time for which the host withheld CPU, s | 0.5; 0.7; 1.1 | 0.5; 0.6; 2.2 |
+
+The new build was worse in each pair, by 1 to 5% of CPU. It always ran second, and the CPU per command rose with every run, so the host's drift may be part of that.
+One candidate for the p99 is [the standby's earlier copy](bugs/bug-standby-replays-in-bursts.md#a-standby-exceeded-its-limit-of-entries-during-a-copy). It was not timed alone.
+
+**Throughput under overload** had seemed lower since `adb5f1cb`. At 110,000 commands/s offered to 300,000 devices for 25 s on a shared machine, `adb5f1cb` decided 73,400 and 100,300 a second,
+and `90798a3b` 91,900 and 82,100. That shows no loss, and is too noisy to exclude one.
