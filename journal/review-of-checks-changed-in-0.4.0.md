@@ -1,6 +1,6 @@
 # Review of the checks that changed in 0.4.0
 
-Two models that wrote none of the changes compared every existing test, checker and page of the manual: the first from `adb5f1cb` to `c8ceac22`, and the second from there to `099542c6`.
+Two models that wrote none of the changes compared every existing test, checker and page of the manual: the first from `adb5f1cb` to `c8ceac22`, and the second from there to `ea3976af`.
 A verdict that names no run comes from reading. Promises and known bugs have the numbers of the round's frozen lists.
 
 ## Looser than their cause, and narrowed
@@ -36,7 +36,10 @@ An earlier sweep failed `REDUCTION` in seed 51,000,281, also with the former che
 | `IdleChecker`: ancestors' holdback, and room for a minimum power | The first follows the rule. The second covers a band of 100 W before the gate |
 | `DivergenceDetectorTest`, `DivergedLeaderTest`, `OlderStateTest`, `SegmentTailTest`, `StandbyTest` | They follow the new replay. A copy votes less than before, and the former expected failure asserts more |
 | `RecoveryConfirmationTest`, `CurveMemoryExchangeTest`, `PendingUpgradeTest`, `InterruptedLoadTest`, `LostMoveEventsTest`, the dashboard's tests | Each asserts its new rule or text exactly. The split of `LostMoveTest` lost no line |
-| The removed expected failures | Each keeps its assertions or gains some. That of `RevisedOrderRationingTest` came back when its fix was undone |
+| `FaultCheckCommandTest`, invoices | Its one power loss closed no slot on a fast machine, so the check had nothing to assert. Eight partitions last over a slot, and the assertion is the same |
+| `DeviceArchiveTest`, a ratio of CPU times | A count would need a counter in the engine. It takes one thread's CPU time, about 200 ms on each side. Five runs gave 1.2 to 1.3, against a bound of 15 (run) |
+| `RecoveryTest`, a cancel's totals | The expected failure became a test of the exact amounts, since [no fix exists](#arguments-that-no-fix-exists) |
+| The other removed expected failures | Each keeps its assertions or gains some. That of `RevisedOrderRationingTest` came back when its fix was undone |
 | The tests of backoff, starvation, probes, saturation, rounds, pacing, standbys and snapshots | They pin changed policies. Those of the late relay and the wait after a stall went with their code |
 | `TransferBenefitTest`, `BackgroundRunnerTest`, one test of `GatewayPartitionTest`, seed 1,055,314 | Their code is gone, or `CutOffClientTest` and `ConcurrentDivisionTest` replace them |
 | `EventAudit.acceptLostCopies` | It waives only the start of a sequence, for feeders that a recovery repairs |
@@ -47,6 +50,7 @@ An earlier sweep failed `REDUCTION` in seed 51,000,281, also with the former che
 - No test needs a transfer to restart a rebate claim's timeout. The former one took 150 s of rounds, which now take one. With that line deleted, `RebateTest` and 24 further timings give the same amounts (run).
 - The second property of `LoneTradePropertiesTest` has no upper bound if the tree crosses an edge. `RebateTest` has the expected failure.
 - `CURTAILMENT_ORDER` is judged only 4 to 30 times in 1,500 seeds. `FEEDER_CURTAILMENT_ORDER`, which covers one feeder, is judged thousands of times.
+- `FaultCheckCommandTest` requires `INVOICE` only under partitions. Its run with a power loss may close no slot.
 - `ProgressChecker` does not judge a limit order in the running slot against opposite fills of a device that got a rebate there.
 - `OrderAudit` bounds the rebate of delivered energy only by the benchmark's range of prices.
 - `fault-check`'s gateway client leaves a silent node after 750 ms. Its failover times do not hold for a client that still waits 2 s.
