@@ -232,6 +232,41 @@ class ForcedReleaseTest {
         assertThat(sumAmounts("seller")).isEqualTo(3000L * (HIGH_PRICE - LOW_PRICE));
     }
 
+    @Test
+    void ownerPaysNothingForTheCutOfAnOperatorsEarlierRemoval() {
+        removeSellers(40);
+    }
+
+    @Test
+    @ExpectedFailure("a pending liable fill takes each margin of its row, whichever release has caused the cut")
+    void ownerPaysNothingForTheCutOfAnOperatorsConcurrentRemoval() {
+        removeSellers(0);
+    }
+
+    /** "dependent" relies on both sellers. The operator removes "large" {@code tickCount} ticks before the owner removes "small". */
+    private void removeSellers(int tickCount) {
+        grid = new GridBuilder()
+                .addNode("gsp", null, 1, 400_000)
+                .addNode("left", "gsp", 100_000)
+                .addNode("right", "gsp", 100_000)
+                .addDevices("left", "small", "dependent")
+                .addDevices("right", "large")
+                .build();
+        setPrice(HIGH_PRICE);
+        placeAndFill("small", sell(100));
+        placeAndFill("large", sell(2000));
+        placeAndFill("dependent", buy(2100));
+        setPrice(LOW_PRICE);
+
+        grid.apply(new Operation.RemoveDevices("right", List.of("large"), false));
+        grid.runTicks(tickCount);
+        grid.apply(new Operation.RemoveDevices("left", List.of("small"), true));
+        grid.runPriceRounds();
+
+        assertThat(grid.sumEnergyWh("small")).isZero();
+        assertThat(sumAmounts("small")).isLessThanOrEqualTo(100L * (HIGH_PRICE - LOW_PRICE));
+    }
+
     private void setPrice(int price) {
         grid.setPrice("gsp", 1, price);
         grid.runPriceRounds();
