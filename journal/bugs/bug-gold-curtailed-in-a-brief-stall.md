@@ -9,3 +9,5 @@
 - **Cost:** During a longer partition, the part of a derating that only such gold can give takes 3 s longer. One more value in a feeder's state.
 - **A recorded case:** A tester's history with moves had 1 such event in 616 curtailments of silver and gold. A replay showed that the feeder had waited for its pledge, until its shard's clock jumped by 2.1 s and its link was stale.
   The import of a market makes such a jump. The two earlier records were not replayed.
+- **Still open:** a history of `7ba0f5d6` under load had five such changes in about 4,800 curtailments of silver and gold. They fell in a partition between cells, in a drain with a kill, in the fault that delays an operator's call, and just after a restore.
+  Each may have lost its grant for over 3 s, after which gold is the only safe cut. None was replayed.
