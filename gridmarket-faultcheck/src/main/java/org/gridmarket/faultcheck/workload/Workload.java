@@ -45,6 +45,8 @@ public final class Workload implements AutoCloseable {
     /** Longer than any fault, so that a command without a decision is a violation. */
     public static final Duration CLIENT_TIMEOUT = Duration.ofMinutes(5);
 
+    private static final long FINALITY_POLL_MILLIS = 100;
+
     private final GridClient client;
     private final TradingClients tradingClients;
     private final Recorder recorder;
@@ -260,6 +262,7 @@ public final class Workload implements AutoCloseable {
                 .mapToLong(ShardState::marketMillis)
                 .min()
                 .orElseThrow();
+        awaitFinalSlots(Slots.getStartMillis(marketMillis));
         recorder.addObservation(new Observation.SettlementRequested());
         Settlement settlement =
                 client.getQueries().getSettlement(0, Long.MAX_VALUE).get();
@@ -276,6 +279,19 @@ public final class Workload implements AutoCloseable {
         return settlement.rows().stream()
                 .filter(row -> row.slotStartMillis() < Slots.getStartMillis(marketMillis))
                 .toList();
+    }
+
+    /** A supply point corrects a slot's settlement only after all its feeders have closed that slot. */
+    private void awaitFinalSlots(long endMillis) throws InterruptedException, ExecutionException, TimeoutException {
+        long startNanos = System.nanoTime();
+        for (String rootId : List.of(CheckScenario.ROOT_ID, CheckScenario.IDLE_ROOT_ID)) {
+            while (client.getQueries().getMarket(rootId).get().finalBeforeMillis() < endMillis) {
+                if (System.nanoTime() - startNanos > CLIENT_TIMEOUT.toNanos()) {
+                    throw new TimeoutException("market '" + rootId + "' has not closed its ended slots");
+                }
+                Thread.sleep(FINALITY_POLL_MILLIS);
+            }
+        }
     }
 
     private void readInvoices(long toMillis) throws InterruptedException, ExecutionException {
