@@ -1,6 +1,6 @@
 # Review of the checks that changed in 0.4.0
 
-Two models that wrote none of the changes compared every existing test, checker and page of the manual: the first from `adb5f1cb` to `c8ceac22`, and the second from there to `ea3976af`.
+Two models that wrote none of the changes compared every existing test, checker and page of the manual: the first from `adb5f1cb` to `c8ceac22`, and the second from there to `3bf46d38`.
 A verdict that names no run comes from reading. Promises and known bugs have the numbers of the round's frozen lists.
 
 ## Looser than their cause, and narrowed
@@ -37,6 +37,7 @@ An earlier sweep failed `REDUCTION` in seed 51,000,281, also with the former che
 | `DivergenceDetectorTest`, `DivergedLeaderTest`, `OlderStateTest`, `SegmentTailTest`, `StandbyTest` | They follow the new replay. A copy votes less than before, and the former expected failure asserts more |
 | `RecoveryConfirmationTest`, `CurveMemoryExchangeTest`, `PendingUpgradeTest`, `InterruptedLoadTest`, `LostMoveEventsTest`, the dashboard's tests | Each asserts its new rule or text exactly. The split of `LostMoveTest` lost no line |
 | `FaultCheckCommandTest`, invoices | Its one power loss closed no slot on a fast machine, so the check had nothing to assert. Eight partitions last over a slot, and the assertion is the same |
+| `fault-check` waits for final slots before it reads the settlement | As strict. It compares the same slots exactly, whose amounts are promised only once final (M5, M11). A slot that is not final within five minutes fails the run |
 | `DeviceArchiveTest`, a ratio of CPU times | A count would need a counter in the engine. It takes one thread's CPU time, about 200 ms on each side. Five runs gave 1.2 to 1.3, against a bound of 15 (run) |
 | `RecoveryTest`, a cancel's totals | The expected failure became a test of the exact amounts, since [no fix exists](#arguments-that-no-fix-exists) |
 | The other removed expected failures | Each keeps its assertions or gains some. That of `RevisedOrderRationingTest` came back when its fix was undone |
