@@ -56,8 +56,18 @@ of the standby's limit, of removed devices and memory admission, and of rebates 
 | p99, ms | 67; 73; 97 | 92; 78; **197** |
 | Time for which the host withheld CPU, s | 0.5; 0.7; 1.1 | 0.5; 0.6; 2.2 |
 
-The new build was worse in each pair, by 1 to 5% of CPU. It always ran second, and the CPU per command rose with every run, so the host's drift may be part of that.
-One candidate for the p99 is [the standby's earlier copy](bugs/bug-standby-replays-in-bursts.md#a-standby-exceeded-its-limit-of-entries-during-a-copy). It was not timed alone.
+The new build always ran second, so the host's drift could have explained that. A second comparison, with seed 8302, ran `76258418` first. That build has nearly all later fixes too.
+
+| | `5d8eab6e` | `76258418` |
+|---|---|---|
+| Server CPU per command, µs | 41.1; 41.4; 42.1 | 43.6; 43.4; 44.4 |
+| p50, ms | 32; 34; 33 | 38; 41; 48 |
+| p99, ms | 82; **111**; 92 | **104**; **121**; **389**, with 1,218 refusals |
+| Time for which the host withheld CPU, s | 0.9; 3.7; 2.0 | 0.7; 8.8; 7.8 |
+
+**The fixes cost about 5% of CPU, and the p99 of 100 ms at 20,000 commands/s per core.** The old build held it in five of six runs, and the new ones in two. All six pairs agree on the direction.
+The cost has not been profiled. Each author's `CellBenchmark` ratio was between 0.84 and 1.08 on a busy machine, which cannot resolve 5%. Outside the engine, the candidates are
+the more frequent [measurements of memory](bugs/bug-memory-admission-gaps.md), the bound on commands in flight, and [the standby's earlier copy](bugs/bug-standby-replays-in-bursts.md#a-standby-exceeded-its-limit-of-entries-during-a-copy).
 
 **Throughput under overload** had seemed lower since `adb5f1cb`. At 110,000 commands/s offered to 300,000 devices for 25 s on a shared machine, `adb5f1cb` decided 73,400 and 100,300 a second,
 and `90798a3b` 91,900 and 82,100. That shows no loss, and is too noisy to exclude one.

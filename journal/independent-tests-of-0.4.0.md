@@ -28,6 +28,16 @@ The `quotes` failure is the checker's. An amendment had released a fill's deares
 
 No record checked R9 to R15, R19, M10, M14, M15, L15, N6, N8, N12, N13, K6, K8, K9, D11, D12, or a promise of time.
 
+## Other runs
+
+| Build | Run | Result |
+|---|---|---|
+| `c7daa28b` | `fault-check --faults 68 --seed 8311 --clock-speed 360 --tls --moves` | **Failed** `REPLAY` on one row, by [an error of the check](bugs/bug-fault-check-compared-an-unfinished-slot.md) |
+| `02b6e935` | The same, with that check corrected | Passed |
+| `c7daa28b` | A million devices with a herd, a storm and measurements | No violation, all 232 deratings effective, and a clean `audit` |
+| `f672e32c` | The overload and stress reproductions, on an oversubscribed machine | The parent of 9,000 feeders **failed** with a quote of 3.6 s, and the exports' load never became steady. Nine passed |
+| `7ba0f5d6`, `c7daa28b` | Those two and the remaining seven, beside less other work | All passed. The parent's oldest quote was 0.5 s, and 1.6 s in a supply point's outage |
+
 ## Fresh seeds of the mixed simulation
 
 | Build | Seeds | Failing |
