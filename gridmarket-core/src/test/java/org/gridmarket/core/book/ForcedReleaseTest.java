@@ -267,6 +267,40 @@ class ForcedReleaseTest {
         assertThat(sumAmounts("small")).isLessThanOrEqualTo(100L * (HIGH_PRICE - LOW_PRICE));
     }
 
+    @Test
+    void ownerPaysNothingInsideOneTrancheOnOneShard() {
+        removeBuyerInsideOneTranche(0);
+    }
+
+    @Test
+    @ExpectedFailure("a curtailment is valued on its shard's curve, and its margin gets no rebate")
+    void ownerPaysNothingInsideOneTrancheOnSeveralShards() {
+        removeBuyerInsideOneTranche(1);
+    }
+
+    /** The tree's load stays in the low tranche, but the curtailment of "dependent" exceeds half of that tranche. */
+    private void removeBuyerInsideOneTranche(int sellerShard) {
+        grid = new GridBuilder()
+                .addNode("gsp", null, 400_000, 1)
+                .addNode("left", "gsp", 100_000)
+                .addNode("right", "gsp", 100_000)
+                .addDevices("left", "buyer")
+                .addDevices("right", "dependent")
+                .assignShard("right", sellerShard)
+                .build();
+        publishTranches();
+        placeAndFill("buyer", buy(1800));
+        placeAndFill("dependent", sell(1800));
+        grid.runPriceRounds();
+
+        grid.apply(new Operation.RemoveDevices("left", List.of("buyer"), true));
+        grid.runPriceRounds();
+        grid.runPriceRounds();
+
+        assertThat(grid.sumEnergyWh("buyer")).isZero();
+        assertThat(sumAmounts("buyer")).isLessThanOrEqualTo(5L * HIGH_PRICE);
+    }
+
     private void setPrice(int price) {
         grid.setPrice("gsp", 1, price);
         grid.runPriceRounds();
