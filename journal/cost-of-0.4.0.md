@@ -66,7 +66,7 @@ The new build always ran second, so the host's drift could have explained that. 
 | Time for which the host withheld CPU, s | 0.9; 3.7; 2.0 | 0.7; 8.8; 7.8 |
 
 **The fixes cost about 5% of CPU, and the p99 of 100 ms at 20,000 commands/s per core.** The old build held it in five of six runs, and the new ones in two. All six pairs agree on the direction.
-The cost has not been profiled. Each author's `CellBenchmark` ratio was between 0.84 and 1.08 on a busy machine, which cannot resolve 5%. Outside the engine, the candidates are
+The cost has not been profiled, but seems to lie outside the engine. Side by side, `CellBenchmark 100000 3 SEED warm:5000:15 mid:5000:40` took 14.4 and 12.3 µs a command on `5d8eab6e`, and 14.2 and 12.3 with all fixes. The candidates are
 the more frequent [measurements of memory](bugs/bug-memory-admission-gaps.md), the bound on commands in flight, and [the standby's earlier copy](bugs/bug-standby-replays-in-bursts.md#a-standby-exceeded-its-limit-of-entries-during-a-copy).
 
 **Throughput under overload** had seemed lower since `adb5f1cb`. At 110,000 commands/s offered to 300,000 devices for 25 s on a shared machine, `adb5f1cb` decided 73,400 and 100,300 a second,

@@ -15,7 +15,7 @@ Three testers began on `5d8eab6e`. Four more then tested the fixes. Each find ha
 | The fixes of replication and recovery | `skipped-inputs` had no checksum. An unreadable log end still stalls a shard with a lagging peer | Divergence under load with kills during the replay; removing an unstarted cell |
 | The fixes of the engine | Four errors of money, all in those fixes; three wrong reads or causes | Bulk removals; rebates across moves |
 | The fixes of removed devices | A search of all homes for each command of an archived device | Churn beside moves, switches, an upgrade, a restore and two recoveries |
-| The last fixes | An owner can pay for an operator's concurrent cut | |
+| The last fixes | An owner can pay for an operator's concurrent cut, and gets no rebate for dependent cuts on several shards | Round trips near tranche edges; switches with outages; pipelined commands during moves |
 
 ## The record check
 
@@ -54,6 +54,7 @@ No record checked R9 to R15, R19, M10, M14, M15, L15, N6, N8, N12, N13, K6, K8, 
 
 - While two prefix tokens overlap, each lists the shared charges as its own.
 - A Java client that reaches only a spare gets `UNAVAILABLE`. After a change of authority, `cluster status` says only "General OpenSslEngine problem".
+- With 1 W of headroom, a buy and a sale once filled each other in steps of 1 W, which gave one order 347 events in 12 s.
 - Three full-disk episodes of 3 s within a minute count as one failure, and can replace the node.
 - Not tried: forwarding under partitions at the peak, exports that spill to disk, thousands of small HTTP requests in an overload, and a leader's death while a recovery fetches many lost events.
 - Still looser than their promises: `SafetyChecker` after a restrictive change, the tolerances of `audit`, and two bounds of `SustainedLoadTest` and `TradeStreamCostTest`.
